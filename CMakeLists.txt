@@ -38,15 +38,15 @@ include(cmake/Profile.cmake)
 include(cmake/Units.cmake)
 
 # The whole library with its internals visible, for our own tools and tests.
-file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS src/*.cpp)
-list(FILTER core_sources EXCLUDE REGEX "/shared_library.cpp$")
+file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} src/*.cpp)
+list(FILTER core_sources EXCLUDE REGEX "^src/command/|/shared_library.cpp$")
 add_library(holdfast_core STATIC ${core_sources})
 target_include_directories(holdfast_core PUBLIC src include)
 target_compile_definitions(holdfast_core PUBLIC HOLDFAST_VERSION="${PROJECT_VERSION}")
 target_link_libraries(holdfast_core PUBLIC holdfast_dependencies)
 
 # What users link: the same code, exporting only the C API.
-add_library(holdfast_boundary OBJECT src/api/shared_library.cpp)
+add_library(holdfast_boundary OBJECT src/client/api/shared_library.cpp)
 target_link_libraries(holdfast_boundary PRIVATE holdfast_dependencies)
 target_include_directories(holdfast_boundary PRIVATE src)
 set(library_objects $<TARGET_OBJECTS:holdfast_core> $<TARGET_OBJECTS:holdfast_boundary>)
@@ -66,24 +66,28 @@ if(NOT HOLDFAST_SANITIZE)
   include(cmake/StaticLibrary.cmake)
 endif()
 
-file(GLOB_RECURSE tool_sources CONFIGURE_DEPENDS tools/*.cpp harness/*.cpp sim/*.cpp)
+# What the subcommands are made of, which the tests and benchmarks use too.
+file(GLOB_RECURSE tool_sources CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}
+  src/command/*.cpp testing/*.cpp)
+list(FILTER tool_sources EXCLUDE REGEX "^(src/command/cli|testing/commands)/")
 add_library(holdfast_tools STATIC ${tool_sources})
 target_include_directories(holdfast_tools PUBLIC .)
 target_link_libraries(holdfast_tools PUBLIC holdfast_core)
 
-file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp)
-add_executable(holdfast_cli ${cli_sources})
+file(GLOB tester_sources CONFIGURE_DEPENDS testing/commands/*.cpp)
+file(GLOB cli_sources CONFIGURE_DEPENDS src/command/cli/*.cpp)
+add_executable(holdfast_cli ${tester_sources} ${cli_sources})
 set_target_properties(holdfast_cli PROPERTIES OUTPUT_NAME holdfast)
 target_link_libraries(holdfast_cli PRIVATE holdfast_tools)
 
 # The C functions are apart, so that a program can use our internals and take those from a shared library.
 holdfast_units(holdfast_core
-  c_functions "^src/api/c_"
-  membership "^src/(membership|kademlia)/"
-  data "^src/(peer|pacing|replication|transfer|storage|flow)/"
-  calls "^src/(api|config|policy|recipes|snapshot)/")
-holdfast_units(holdfast_tools sim "^sim/" harness "^harness/")
-holdfast_units(holdfast_cli testers "^cli/(bench|chaos|check|demo|sim)")
+  c_functions "^src/client/api/c_"
+  membership "^src/protocol/(membership|kademlia)/"
+  data "^src/protocol/(peer|pacing|replication|transfer|storage|flow)/"
+  calls "^src/(client|snapshot)/")
+holdfast_units(holdfast_tools sim "^testing/sim/" harness "^testing/harness/")
+holdfast_units(holdfast_cli testers "^testing/")
 
 if(HOLDFAST_PYTHON)
   add_subdirectory(bindings/python)

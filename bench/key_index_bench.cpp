@@ -9,8 +9,8 @@
 #include <ctime>
 #include <random>
 
-#include "storage/key_index.h"
-#include "storage/table_scan.h"
+#include "protocol/storage/key_index.h"
+#include "protocol/storage/table_scan.h"
 
 namespace holdfast::core {
 namespace {

@@ -18,10 +18,10 @@
 #include <random>
 #include <thread>
 
+#include "command/system/files.h"
+#include "command/system/process.h"
 #include "holdfast/store.h"
-#include "runtime/cores.h"
-#include "tools/system/files.h"
-#include "tools/system/process.h"
+#include "node/runtime/cores.h"
 
 namespace {
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/log_keys.h"
-#include "sim/cluster.h"
+#include "testing/sim/cluster.h"
 
 namespace holdfast::sim {
 namespace {

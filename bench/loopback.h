@@ -6,7 +6,7 @@
 
 #include <cstdint>
 
-#include "tools/system/files.h"
+#include "command/system/files.h"
 
 namespace holdfast::bench {
 

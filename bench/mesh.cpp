@@ -8,9 +8,9 @@
 #include <numeric>
 
 #include "bench/loopback.h"
-#include "harness/history/history_file.h"
-#include "harness/load/histogram.h"
-#include "harness/load/machine_gauge.h"
+#include "testing/harness/history/history_file.h"
+#include "testing/harness/load/histogram.h"
+#include "testing/harness/load/machine_gauge.h"
 
 namespace holdfast::bench {
 namespace {

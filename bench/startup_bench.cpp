@@ -10,11 +10,11 @@
 #include <list>
 #include <thread>
 
-#include "harness/load/resources.h"
-#include "rank/rank.h"
-#include "runtime/clock.h"
-#include "tools/system/files.h"
-#include "tools/system/process.h"
+#include "command/system/files.h"
+#include "command/system/process.h"
+#include "node/rank/rank.h"
+#include "node/runtime/clock.h"
+#include "testing/harness/load/resources.h"
 
 namespace holdfast::core {
 namespace {

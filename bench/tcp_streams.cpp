@@ -6,7 +6,7 @@
 #include <future>
 
 #include "bench/loopback.h"
-#include "harness/bench/plan.h"
+#include "testing/harness/bench/plan.h"
 
 namespace holdfast::bench {
 namespace {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "harness/bench/target.h"
-#include "tools/system/files.h"
+#include "command/system/files.h"
+#include "testing/harness/bench/target.h"
 
 namespace holdfast::bench {
 

@@ -5,7 +5,7 @@
 #include <cstdlib>
 
 #include "bench/valkey_target.h"
-#include "harness/bench/run.h"
+#include "testing/harness/bench/run.h"
 
 int main(int argc, char** argv) try {
   using namespace holdfast::bench;

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "harness/bench/target.h"
+#include "testing/harness/bench/target.h"
 
 namespace holdfast::bench {
 

@@ -2,9 +2,9 @@
 // Usage: watching_bench NODES RANKS_PER_NODE
 #include <fmt/format.h>
 
-#include "flow/call_meter.h"
-#include "policy/reading.h"
-#include "sim/load/blocking_caller.h"
+#include "client/policy/reading.h"
+#include "protocol/flow/call_meter.h"
+#include "testing/sim/load/blocking_caller.h"
 #include "wire/codec.h"
 
 namespace holdfast::sim {

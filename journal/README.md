@@ -200,6 +200,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [stand-ins-for-leavers](stand-ins-for-leavers.md) | Resuming beside a rank that has left | |
 | [layout](layout.md) | The folders | |
 | [ci](ci.md) | Fitting CI on two cores | [installing](installing.md): stages side by side |
+| [folders](folders.md) | Folders that show the layers, and the old paths | |
 | [quick-build](quick-build.md) | Compiling in large units | |
 | [test-pool](test-pool.md) | Pools of tests, with cores reserved by use | [quick-tiers](quick-tiers.md): the order of the stages |
 | [quick-tiers](quick-tiers.md) | Two quick tiers of tests | |

@@ -13,7 +13,7 @@
 #include "bench/overload/chores.h"
 #include "bench/overload/load.h"
 #include "bench/valkey_target.h"
-#include "tools/system/files.h"
+#include "command/system/files.h"
 
 namespace holdfast::bench {
 namespace {

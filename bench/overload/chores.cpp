@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "harness/load/workload.h"
+#include "testing/harness/load/workload.h"
 
 namespace holdfast::bench {
 namespace {

@@ -1,6 +1,6 @@
 #include "bench/overload/keys.h"
 
-#include "harness/load/workload.h"
+#include "testing/harness/load/workload.h"
 
 namespace holdfast::bench {
 

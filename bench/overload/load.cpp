@@ -2,8 +2,8 @@
 
 #include <thread>
 
-#include "harness/load/histogram.h"
-#include "harness/load/workload.h"
+#include "testing/harness/load/histogram.h"
+#include "testing/harness/load/workload.h"
 
 namespace holdfast::bench {
 namespace {

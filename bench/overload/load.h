@@ -2,7 +2,7 @@
 
 #include "bench/overload/keys.h"
 #include "bench/overload/outcomes.h"
-#include "harness/bench/target.h"
+#include "testing/harness/bench/target.h"
 
 namespace holdfast::bench {
 

@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "harness/bench/target.h"
 #include "holdfast/holdfast.h"
+#include "testing/harness/bench/target.h"
 
 namespace holdfast::bench {
 

@@ -8,9 +8,9 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/overload/delay_line.h"
-#include "harness/faults/network.h"
-#include "kademlia/placement.h"
-#include "tools/launcher/job.h"
+#include "command/launcher/job.h"
+#include "protocol/kademlia/placement.h"
+#include "testing/harness/faults/network.h"
 
 namespace holdfast::bench {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "protocol/storage/row.h"
 #include "snapshot/frames.h"
 #include "snapshot/part_reader.h"
-#include "storage/row.h"
 #include "wire/listed_block.h"
 
 namespace holdfast::core {

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "flow/timing.h"
+#include "protocol/flow/timing.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {

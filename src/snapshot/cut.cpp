@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "flow/timing.h"
+#include "protocol/flow/timing.h"
 #include "snapshot/retrier.h"
 #include "snapshot/writer.h"
 #include "wire/codec.h"

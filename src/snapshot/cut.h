@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/endpoint.h"
+#include "node/runtime/endpoint.h"
 #include "wire/cut_terms.h"
 
 namespace holdfast::core {

@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "base/checksum.h"
-#include "runtime/descriptor.h"
+#include "node/runtime/descriptor.h"
 
 namespace holdfast::core {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <random>
 
-#include "membership/view/reset.h"
+#include "protocol/membership/view/reset.h"
 #include "snapshot/frames.h"
 #include "wire/codec.h"
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/storage/row.h"
 #include "snapshot/frames.h"
-#include "storage/row.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {

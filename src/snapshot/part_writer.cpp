@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/row.h"
+#include "protocol/storage/row.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {

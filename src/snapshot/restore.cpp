@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "base/user_name.h"
-#include "flow/timing.h"
-#include "membership/view/restoring.h"
+#include "protocol/flow/timing.h"
+#include "protocol/membership/view/restoring.h"
 #include "snapshot/part_reader.h"
 #include "snapshot/retrier.h"
 #include "wire/codec.h"

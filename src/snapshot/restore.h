@@ -3,8 +3,8 @@
 #include <functional>
 #include <string>
 
-#include "kademlia/layout.h"
-#include "runtime/endpoint.h"
+#include "node/runtime/endpoint.h"
+#include "protocol/kademlia/layout.h"
 #include "snapshot/format.h"
 
 namespace holdfast::core {

@@ -4,7 +4,7 @@
 #include <functional>
 #include <string>
 
-#include "runtime/endpoint.h"
+#include "node/runtime/endpoint.h"
 #include "snapshot/format.h"
 #include "wire/view_image.h"
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "runtime/endpoint.h"
+#include "node/runtime/endpoint.h"
 #include "wire/stats.h"
 
 // How the saves into a job's series fare. Whoever saves tells every range's primary, so the news

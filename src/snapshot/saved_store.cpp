@@ -8,8 +8,8 @@
 #include <mutex>
 #include <thread>
 
-#include "kademlia/layout.h"
-#include "membership/view/crew_image.h"
+#include "protocol/kademlia/layout.h"
+#include "protocol/membership/view/crew_image.h"
 #include "snapshot/part_reader.h"
 #include "snapshot/series_entries.h"
 #include "wire/codec.h"

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "runtime/endpoint.h"
+#include "node/runtime/endpoint.h"
 
 namespace holdfast::core {
 

@@ -11,10 +11,10 @@
 #include <mutex>
 #include <optional>
 
-#include "runtime/thread.h"
+#include "node/runtime/thread.h"
+#include "protocol/storage/row.h"
 #include "snapshot/block_packs.h"
 #include "snapshot/retrier.h"
-#include "storage/row.h"
 #include "wire/listed_block.h"
 
 namespace holdfast::core {

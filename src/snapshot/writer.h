@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "runtime/endpoint.h"
+#include "node/runtime/endpoint.h"
 #include "snapshot/format.h"
 
 namespace holdfast::core {

@@ -4,9 +4,9 @@
 #include <map>
 #include <set>
 
-#include "api/erase_prefix.h"
-#include "api/session.h"
-#include "directory/directory.h"
+#include "client/api/erase_prefix.h"
+#include "client/api/session.h"
+#include "node/directory/directory.h"
 #include "tests/support/test_job.h"
 #include "wire/codec.h"
 

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "base/value.h"
-#include "tools/system/process.h"
+#include "command/system/process.h"
 
 namespace holdfast::core {
 namespace {

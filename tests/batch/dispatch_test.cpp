@@ -1,8 +1,8 @@
-#include "tools/batch/dispatch.h"
+#include "command/batch/dispatch.h"
 
 #include <gmock/gmock.h>
 
-#include "tools/batch/slurm.h"
+#include "command/batch/slurm.h"
 
 namespace holdfast::tools {
 namespace {

@@ -4,13 +4,13 @@
 
 #include <cstdlib>
 
-#include "config/launch_variables.h"
-#include "directory/launcher_marks.h"
-#include "policy/outset.h"
+#include "client/config/launch_variables.h"
+#include "client/policy/outset.h"
+#include "command/batch/job_directory.h"
+#include "command/batch/stage_list.h"
+#include "node/directory/launcher_marks.h"
 #include "snapshot/part_writer.h"
 #include "snapshot/series_entries.h"
-#include "tools/batch/job_directory.h"
-#include "tools/batch/stage_list.h"
 
 namespace holdfast::tools {
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "command/system/files.h"
 #include "fake_script.h"
-#include "tools/system/files.h"
 
 namespace holdfast::tools {
 namespace {

@@ -3,11 +3,11 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-#include "config/options.h"
-#include "tools/batch/hosts/commands.h"
-#include "tools/batch/hosts/presets.h"
-#include "tools/system/files.h"
-#include "tools/system/shell_words.h"
+#include "client/config/options.h"
+#include "command/batch/hosts/commands.h"
+#include "command/batch/hosts/presets.h"
+#include "command/system/files.h"
+#include "command/system/shell_words.h"
 
 namespace holdfast::tools {
 namespace {

@@ -1,9 +1,9 @@
-#include "tools/launcher/own_stores.h"
+#include "command/launcher/own_stores.h"
 
 #include <gtest/gtest.h>
 
-#include "tools/batch/noticeboard.h"
-#include "tools/system/files.h"
+#include "command/batch/noticeboard.h"
+#include "command/system/files.h"
 
 namespace holdfast::tools {
 namespace {

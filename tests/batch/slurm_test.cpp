@@ -1,4 +1,4 @@
-#include "tools/batch/slurm.h"
+#include "command/batch/slurm.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "tools/batch/stages.h"
+#include "command/batch/stages.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
-#include "bootstrap/node_names.h"
+#include "node/bootstrap/node_names.h"
 
-#include "peer/peer.h"
-#include "runtime/address.h"
+#include "node/runtime/address.h"
+#include "protocol/peer/peer.h"
 #include "test_hosts.h"
 
 namespace holdfast::core {

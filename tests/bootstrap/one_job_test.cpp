@@ -8,13 +8,13 @@
 #include <map>
 #include <set>
 
-#include "bootstrap/look_schedule.h"
-#include "config/options.h"
-#include "directory/directory.h"
-#include "directory/file_claim.h"
-#include "guest/attach.h"
-#include "runtime/address.h"
-#include "runtime/socket.h"
+#include "client/config/options.h"
+#include "node/bootstrap/look_schedule.h"
+#include "node/directory/directory.h"
+#include "node/directory/file_claim.h"
+#include "node/guest/attach.h"
+#include "node/runtime/address.h"
+#include "node/runtime/socket.h"
 #include "tests/support/test_job.h"
 #include "wire/codec.h"
 

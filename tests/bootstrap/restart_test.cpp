@@ -3,9 +3,9 @@
 
 #include <list>
 
-#include "directory/directory.h"
-#include "directory/restart_notes.h"
-#include "peer/peer.h"
+#include "node/directory/directory.h"
+#include "node/directory/restart_notes.h"
+#include "protocol/peer/peer.h"
 #include "tests/support/test_job.h"
 
 namespace holdfast::core {

@@ -1,10 +1,10 @@
 #include <barrier>
 #include <cstring>
 
-#include "directory/directory.h"
-#include "directory/restart_notes.h"
-#include "peer/peer.h"
-#include "runtime/socket.h"
+#include "node/directory/directory.h"
+#include "node/directory/restart_notes.h"
+#include "node/runtime/socket.h"
+#include "protocol/peer/peer.h"
 #include "test_hosts.h"
 
 namespace holdfast::core {

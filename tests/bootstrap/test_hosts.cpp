@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "peer/peer.h"
-#include "runtime/address.h"
+#include "node/runtime/address.h"
+#include "protocol/peer/peer.h"
 
 namespace holdfast::core {
 

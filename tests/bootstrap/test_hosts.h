@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "harness/faults/network_namespace.h"
+#include "testing/harness/faults/network_namespace.h"
 #include "tests/support/test_job.h"
 
 namespace holdfast::core {

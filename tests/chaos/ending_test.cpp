@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-#include "tools/launcher/job.h"
+#include "command/launcher/job.h"
 
 namespace holdfast::harness {
 namespace {

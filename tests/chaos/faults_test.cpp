@@ -2,9 +2,9 @@
 // mishandle. Stalls are for bench/faults.py: these tests must also pass on a busy machine.
 #include <gtest/gtest.h>
 
-#include "harness/chaos/report/report.h"
-#include "harness/chaos/run.h"
-#include "harness/load/resources.h"
+#include "testing/harness/chaos/report/report.h"
+#include "testing/harness/chaos/run.h"
+#include "testing/harness/load/resources.h"
 #include "tests/support/blocks.h"
 
 namespace holdfast::harness {

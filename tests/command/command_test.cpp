@@ -1,7 +1,7 @@
 // The commands that attach to a job, against real processes.
 #include <gmock/gmock.h>
 
-#include "harness/faults/director.h"
+#include "testing/harness/faults/director.h"
 #include "tests/support/checks.h"
 #include "tests/support/shell.h"
 

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "examples/tidewater/ensemble.h"
-#include "harness/load/resources.h"
+#include "testing/harness/load/resources.h"
 #include "tests/support/shell.h"
 
 namespace holdfast::harness {

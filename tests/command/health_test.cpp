@@ -1,9 +1,9 @@
-#include "tools/status/health_text.h"
+#include "command/status/health_text.h"
 
 #include <gmock/gmock.h>
 
-#include "tools/launcher/job.h"
-#include "tools/status/health_metrics.h"
+#include "command/launcher/job.h"
+#include "command/status/health_metrics.h"
 #include "wire/codec.h"
 
 namespace holdfast::harness {

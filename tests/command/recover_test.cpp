@@ -1,5 +1,5 @@
-#include "directory/directory.h"
-#include "directory/restart_notes.h"
+#include "node/directory/directory.h"
+#include "node/directory/restart_notes.h"
 #include "tests/support/shell.h"
 #include "tests/support/test_job.h"
 

@@ -1,16 +1,16 @@
-#include "config/options.h"
+#include "client/config/options.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>
 
 #include <map>
 
-#include "bootstrap/memory_shares.h"
-#include "config/launch_variables.h"
-#include "config/memory.h"
-#include "runtime/address.h"
+#include "client/config/launch_variables.h"
+#include "client/config/memory.h"
+#include "command/system/files.h"
+#include "node/bootstrap/memory_shares.h"
+#include "node/runtime/address.h"
 #include "tests/support/checks.h"
-#include "tools/system/files.h"
 
 namespace holdfast::core {
 namespace {

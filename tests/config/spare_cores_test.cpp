@@ -1,4 +1,4 @@
-#include "config/spare_cores.h"
+#include "client/config/spare_cores.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "config/spelling.h"
+#include "client/config/spelling.h"
 
 #include <gmock/gmock.h>
 

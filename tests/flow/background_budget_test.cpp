@@ -1,4 +1,4 @@
-#include "flow/background_budget.h"
+#include "protocol/flow/background_budget.h"
 
 #include <gtest/gtest.h>
 

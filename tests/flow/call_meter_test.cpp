@@ -1,4 +1,4 @@
-#include "flow/call_meter.h"
+#include "protocol/flow/call_meter.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "flow/congestion.h"
+#include "protocol/flow/congestion.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "flow/link_policy.h"
+#include "protocol/flow/link_policy.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "flow/memory_account.h"
+#include "protocol/flow/memory_account.h"
 
 #include <gtest/gtest.h>
 

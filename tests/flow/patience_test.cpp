@@ -1,4 +1,4 @@
-#include "flow/patience.h"
+#include "protocol/flow/patience.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "flow/precedence.h"
+#include "protocol/flow/precedence.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "flow/triage.h"
+#include "protocol/flow/triage.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "flow/window.h"
+#include "protocol/flow/window.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "guest/answer_parts.h"
+#include "node/guest/answer_parts.h"
 
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -7,9 +7,9 @@
 
 #include <thread>
 
-#include "directory/directory.h"
-#include "directory/job_search.h"
-#include "peer/peer.h"
+#include "node/directory/directory.h"
+#include "node/directory/job_search.h"
+#include "protocol/peer/peer.h"
 #include "tests/support/test_job.h"
 
 namespace holdfast::core {

@@ -1,4 +1,4 @@
-#include "guest/block_window.h"
+#include "node/guest/block_window.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
-#include "api/session.h"
-#include "recipes/crew.h"
+#include "client/api/session.h"
+#include "client/recipes/crew.h"
 #include "tests/support/test_job.h"
 #include "wire/codec.h"
 

@@ -1,4 +1,4 @@
-#include "guest/failed_puts.h"
+#include "node/guest/failed_puts.h"
 
 #include "tests/support/colliding_values.h"
 

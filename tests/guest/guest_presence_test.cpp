@@ -1,4 +1,4 @@
-#include "guest/guest_presence.h"
+#include "node/guest/guest_presence.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "guest/guest_room.h"
+#include "node/guest/guest_room.h"
 
 #include <gtest/gtest.h>
 

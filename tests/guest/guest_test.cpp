@@ -3,11 +3,11 @@
 #include <set>
 #include <thread>
 
-#include "api/session.h"
-#include "directory/directory.h"
-#include "flow/deadlines.h"
-#include "guest/guest_write_ids.h"
-#include "replication/decide.h"
+#include "client/api/session.h"
+#include "node/directory/directory.h"
+#include "node/guest/guest_write_ids.h"
+#include "protocol/flow/deadlines.h"
+#include "protocol/replication/decide.h"
 #include "tests/support/test_job.h"
 
 namespace holdfast::core {

@@ -1,9 +1,9 @@
-#include "guest/kept_results.h"
+#include "node/guest/kept_results.h"
 
 #include <gmock/gmock.h>
 
-#include "guest/guest_writes.h"
-#include "runtime/local_socket.h"
+#include "node/guest/guest_writes.h"
+#include "node/runtime/local_socket.h"
 
 namespace holdfast::core {
 namespace {

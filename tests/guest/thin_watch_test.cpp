@@ -1,11 +1,11 @@
-#include "guest/thin_watch.h"
+#include "node/guest/thin_watch.h"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "kademlia/layout.h"
-#include "membership/view/crew_image.h"
+#include "protocol/kademlia/layout.h"
+#include "protocol/membership/view/crew_image.h"
 
 namespace holdfast::core {
 namespace {

@@ -1,4 +1,4 @@
-#include "harness/chaos/worker/caller.h"
+#include "testing/harness/chaos/worker/caller.h"
 
 #include "tests/support/test_job.h"
 

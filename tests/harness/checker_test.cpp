@@ -1,4 +1,4 @@
-#include "harness/checker/checker.h"
+#include "testing/harness/checker/checker.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <thread>
 
-#include "harness/bench/client.h"
+#include "testing/harness/bench/client.h"
 
 namespace holdfast::bench {
 namespace {

@@ -1,8 +1,8 @@
-#include "harness/faults/fault.h"
+#include "testing/harness/faults/fault.h"
 
 #include <gmock/gmock.h>
 
-#include "tools/launcher/job.h"
+#include "command/launcher/job.h"
 
 namespace holdfast::harness {
 namespace {

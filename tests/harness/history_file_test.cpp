@@ -1,12 +1,12 @@
-#include "harness/history/history_file.h"
+#include "testing/harness/history/history_file.h"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 #include <sstream>
 
+#include "command/system/files.h"
 #include "tests/harness/story.h"
-#include "tools/system/files.h"
 
 namespace holdfast::harness {
 namespace {

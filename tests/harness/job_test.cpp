@@ -1,8 +1,8 @@
-#include "tools/launcher/job.h"
+#include "command/launcher/job.h"
 
 #include <gmock/gmock.h>
 
-#include "harness/faults/director.h"
+#include "testing/harness/faults/director.h"
 #include "tests/support/checks.h"
 #include "tests/support/shell.h"
 

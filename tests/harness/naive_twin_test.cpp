@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <set>
 
-#include "harness/checker/checker.h"
-#include "harness/load/workload.h"
+#include "testing/harness/checker/checker.h"
+#include "testing/harness/load/workload.h"
 
 namespace holdfast::harness {
 namespace {

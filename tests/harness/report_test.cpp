@@ -1,4 +1,4 @@
-#include "harness/chaos/report/report.h"
+#include "testing/harness/chaos/report/report.h"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
-#include "harness/chaos/worker/schedule.h"
+#include "testing/harness/chaos/worker/schedule.h"
 
 #include <gtest/gtest.h>
 
-#include "harness/checker/timeliness.h"
-#include "harness/faults/director.h"
+#include "testing/harness/checker/timeliness.h"
+#include "testing/harness/faults/director.h"
 
 namespace holdfast::harness {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "harness/checker/checker.h"
+#include "testing/harness/checker/checker.h"
 
 namespace holdfast::harness {
 

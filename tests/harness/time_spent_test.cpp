@@ -1,4 +1,4 @@
-#include "harness/chaos/report/time_spent.h"
+#include "testing/harness/chaos/report/time_spent.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "harness/load/workload.h"
+#include "testing/harness/load/workload.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "kademlia/budget.h"
+#include "protocol/kademlia/budget.h"
 
 #include <gmock/gmock.h>
 

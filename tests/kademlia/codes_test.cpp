@@ -1,4 +1,4 @@
-#include "kademlia/codes.h"
+#include "protocol/kademlia/codes.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
@@ -6,7 +6,7 @@
 #include <set>
 
 #include "jobs.h"
-#include "kademlia/odds.h"
+#include "protocol/kademlia/odds.h"
 
 namespace holdfast::core {
 namespace {

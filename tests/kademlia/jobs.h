@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <random>
 
-#include "kademlia/layout.h"
+#include "protocol/kademlia/layout.h"
 
 namespace holdfast::core {
 

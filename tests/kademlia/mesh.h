@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "kademlia/router.h"
+#include "protocol/kademlia/router.h"
 
 namespace holdfast::core {
 

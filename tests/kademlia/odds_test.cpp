@@ -1,4 +1,4 @@
-#include "kademlia/odds.h"
+#include "protocol/kademlia/odds.h"
 
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
@@ -7,7 +7,7 @@
 #include <set>
 
 #include "jobs.h"
-#include "kademlia/placement.h"
+#include "protocol/kademlia/placement.h"
 
 namespace holdfast::core {
 namespace {

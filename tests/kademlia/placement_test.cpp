@@ -1,4 +1,4 @@
-#include "kademlia/placement.h"
+#include "protocol/kademlia/placement.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>

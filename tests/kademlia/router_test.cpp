@@ -1,4 +1,4 @@
-#include "kademlia/router.h"
+#include "protocol/kademlia/router.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
@@ -6,8 +6,8 @@
 #include <cmath>
 
 #include "jobs.h"
-#include "kademlia/placement.h"
 #include "mesh.h"
+#include "protocol/kademlia/placement.h"
 
 namespace holdfast::core {
 namespace {

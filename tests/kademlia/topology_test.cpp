@@ -1,13 +1,13 @@
-#include "config/topology/topology.h"
+#include "client/config/topology/topology.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
 
-#include "config/topology/host_lists.h"
-#include "config/topology/slurm_address.h"
-#include "tools/system/files.h"
+#include "client/config/topology/host_lists.h"
+#include "client/config/topology/slurm_address.h"
+#include "command/system/files.h"
 
 namespace holdfast::core {
 namespace {

@@ -1,10 +1,10 @@
-#include "kademlia/walk_routes.h"
+#include "protocol/kademlia/walk_routes.h"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "kademlia/node_groups.h"
+#include "protocol/kademlia/node_groups.h"
 
 namespace holdfast::core {
 namespace {

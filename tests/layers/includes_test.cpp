@@ -14,6 +14,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// From the bottom up. No layer includes a later one.
+const std::vector<std::string> kLayers = {"holdfast", "base",   "wire",    "protocol", "node",
+                                          "snapshot", "client", "command", "examples", "testing"};
+// The layers that are divided into folders. Each of the others counts as one folder.
+const std::set<std::string> kDividedLayers = {"protocol", "node", "client", "command", "testing"};
+
 // The folders that each one stands on. It may include those, and whatever they may.
 const std::map<std::string, std::vector<std::string>> kArrows = {
     {"holdfast", {}},
@@ -38,9 +44,15 @@ const std::map<std::string, std::vector<std::string>> kArrows = {
     {"recipes", {"membership"}},
     {"policy", {"rank", "config", "recipes"}},
     {"api", {"policy"}},
-    {"tools", {"api"}},
-    {"harness", {"tools"}},
+    {"system", {"runtime"}},
+    {"launcher", {"system", "policy"}},
+    {"status", {"system", "policy"}},
+    {"batch", {"launcher"}},
+    {"cli", {"batch", "status", "api"}},
+    {"examples", {}},
+    {"harness", {"launcher", "api"}},
     {"sim", {"harness"}},
+    {"commands", {"sim", "cli", "examples"}},
 };
 
 bool stands_on(const std::string& upper, const std::string& lower) {
@@ -71,19 +83,38 @@ std::vector<Include> includes_under(const fs::path& folder) {
   return found;
 }
 
+struct Place {
+  std::string layer;
+  std::string folder;
+
+  [[nodiscard]] auto height() const { return std::ranges::find(kLayers, layer) - kLayers.begin(); }
+  [[nodiscard]] bool is_known() const {
+    return height() < std::ssize(kLayers) && kArrows.contains(folder);
+  }
+};
+
+// `path` is as an include would name it.
+Place place_of(const fs::path& path) {
+  const std::string layer = *path.begin();
+  return {layer, kDividedLayers.contains(layer) ? std::next(path.begin())->string() : layer};
+}
+
+// Includes name the files of `folder` by their paths from `root`.
+void expect_no_upward_includes(const fs::path& folder, const fs::path& root) {
+  for (const auto& [file, header, is_ours] : includes_under(folder)) {
+    const Place upper = place_of(file.lexically_relative(HOLDFAST_SOURCE_DIR / root));
+    ASSERT_TRUE(upper.is_known()) << file << " has no place among the layers";
+    if (!is_ours) continue;
+    const Place lower = place_of(header);
+    EXPECT_TRUE(lower.height() <= upper.height() && stands_on(upper.folder, lower.folder))
+        << file << " includes " << header;
+  }
+}
+
 TEST(Layers, NoIncludePointsUpward) {
-  std::vector<fs::path> folders{"include/holdfast", "tools", "harness", "sim"};
-  for (const fs::path& folder : fs::directory_iterator(HOLDFAST_SOURCE_DIR "/src")) {
-    folders.push_back("src" / folder.filename());
-  }
-  for (const fs::path& folder : folders) {
-    const std::string layer = folder.filename();
-    ASSERT_TRUE(kArrows.contains(layer)) << folder << " has no place among the layers";
-    for (const auto& [file, header, is_ours] : includes_under(folder)) {
-      EXPECT_TRUE(!is_ours || stands_on(layer, header.substr(0, header.find('/'))))
-          << file << " includes " << header;
-    }
-  }
+  expect_no_upward_includes("include", "include");
+  expect_no_upward_includes("src", "src");
+  expect_no_upward_includes("testing", "");
 }
 
 // The council and the detector are peers: the detector's accusations go to the council, and a seat
@@ -94,36 +125,31 @@ TEST(Layers, NoIncludePointsUpwardWithinMembership) {
   const auto height_of = [&](const fs::path& path, const fs::path& folder) {
     return heights.at(path.lexically_relative(folder).begin()->stem());
   };
-  for (const auto& [file, header, is_ours] : includes_under("src/membership")) {
-    if (!header.starts_with("membership/")) continue;
-    EXPECT_LE(height_of(header, "membership"),
-              height_of(file, HOLDFAST_SOURCE_DIR "/src/membership"))
+  for (const auto& [file, header, is_ours] : includes_under("src/protocol/membership")) {
+    if (!header.starts_with("protocol/membership/")) continue;
+    EXPECT_LE(height_of(header, "protocol/membership"),
+              height_of(file, HOLDFAST_SOURCE_DIR "/src/protocol/membership"))
         << file << " includes " << header;
   }
 }
 
 // Only the commands that test or measure the store may use the code that does so.
 TEST(Layers, TheCommandsOfTheProductIncludeNoTestCode) {
-  for (const auto& [file, header, is_ours] : includes_under("cli")) {
-    const std::string name = file.stem();
-    const std::set<std::string> testers{"bench", "chaos", "check", "demo", "sim"};
-    if (testers.contains(name.substr(0, name.find('_')))) continue;
-    EXPECT_FALSE(header.starts_with("harness/") || header.starts_with("sim/"))
-        << file << " includes " << header;
+  for (const auto& [file, header, is_ours] : includes_under("src/command")) {
+    EXPECT_FALSE(header.starts_with("testing/")) << file << " includes " << header;
   }
 }
 
-// The simulator can replay a seed only while these folders have no other source of events.
+// The simulator can replay a seed only while the protocol has no other source of events.
 TEST(Layers, TheProtocolIncludesNoThreadsClocksOrSockets) {
   const std::set<std::string> forbidden{"thread",  "mutex",  "atomic",   "future",
                                         "ctime",   "time.h", "unistd.h", "condition_variable",
                                         "fstream", "cstdio", "iostream", "filesystem"};
-  for (const char* folder : {"src/flow", "src/kademlia", "src/membership", "src/transfer",
-                             "src/replication", "src/pacing", "src/peer"}) {
-    for (const auto& [file, header, is_ours] : includes_under(folder)) {
-      EXPECT_FALSE(forbidden.contains(header) || header.starts_with("sys/"))
-          << file << " includes " << header;
-    }
+  for (const auto& [file, header, is_ours] : includes_under("src/protocol")) {
+    // A node's ranks share a board in memory, and a process's tables share a counter.
+    if (header == "atomic" && file.parent_path().filename() == "storage") continue;
+    EXPECT_FALSE(forbidden.contains(header) || header.starts_with("sys/"))
+        << file << " includes " << header;
   }
 }
 

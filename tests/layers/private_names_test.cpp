@@ -88,7 +88,7 @@ void expect_distinct_names(const std::vector<fs::path>& folders) {
 }
 
 TEST(PrivateNames, NoneIsRepeatedAmongFilesThatMayBeCompiledTogether) {
-  expect_distinct_names({"src", "tools", "harness", "sim", "cli", "bench", "bindings"});
+  expect_distinct_names({"src", "testing", "bench", "bindings"});
   for (const auto& suite : fs::directory_iterator(HOLDFAST_SOURCE_DIR "/tests")) {
     if (suite.is_directory() && suite.path().filename() != "cases") expect_distinct_names({suite});
   }

@@ -1,4 +1,4 @@
-#include "membership/view/announcements.h"
+#include "protocol/membership/view/announcements.h"
 
 #include <gmock/gmock.h>
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "membership/council/image_pages.h"
+#include "protocol/membership/council/image_pages.h"
 #include "troupe.h"
 #include "wire/codec.h"
 

@@ -1,4 +1,4 @@
-#include "membership/council/disputes.h"
+#include "protocol/membership/council/disputes.h"
 
 #include <gmock/gmock.h>
 

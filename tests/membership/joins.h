@@ -1,6 +1,6 @@
 #pragma once
 
-#include "membership/view/view.h"
+#include "protocol/membership/view/view.h"
 
 namespace holdfast::core {
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "joins.h"
-#include "membership/lifecycle/old_values.h"
+#include "protocol/membership/lifecycle/old_values.h"
 #include "troupe.h"
 #include "wire/codec.h"
 

@@ -1,4 +1,4 @@
-#include "membership/council/requests.h"
+#include "protocol/membership/council/requests.h"
 
 #include <gtest/gtest.h>
 

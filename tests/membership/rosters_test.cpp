@@ -1,11 +1,11 @@
 // What views and their judges make of ranges whose holders may have been benched.
-#include "membership/view/rosters.h"
+#include "protocol/membership/view/rosters.h"
 
 #include <gtest/gtest.h>
 
-#include "membership/view/announcements.h"
-#include "membership/view/release.h"
-#include "membership/view/safety.h"
+#include "protocol/membership/view/announcements.h"
+#include "protocol/membership/view/release.h"
+#include "protocol/membership/view/safety.h"
 
 namespace holdfast::core {
 namespace {

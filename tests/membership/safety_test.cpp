@@ -1,4 +1,4 @@
-#include "membership/view/safety.h"
+#include "protocol/membership/view/safety.h"
 
 #include <gtest/gtest.h>
 

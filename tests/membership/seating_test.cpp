@@ -1,4 +1,4 @@
-#include "membership/view/seating.h"
+#include "protocol/membership/view/seating.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <random>
 #include <set>
 
-#include "membership/view/view.h"
+#include "protocol/membership/view/view.h"
 
 namespace holdfast::core {
 namespace {

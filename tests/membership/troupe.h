@@ -7,7 +7,7 @@
 #include <optional>
 #include <set>
 
-#include "membership/membership.h"
+#include "protocol/membership/membership.h"
 
 namespace holdfast::core {
 

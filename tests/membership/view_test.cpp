@@ -1,4 +1,4 @@
-#include "membership/view/view.h"
+#include "protocol/membership/view/view.h"
 
 #include <gmock/gmock.h>
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "peer/peer.h"
-#include "replication/replica.h"
+#include "protocol/peer/peer.h"
+#include "protocol/replication/replica.h"
 
 namespace holdfast::core {
 namespace {

@@ -1,10 +1,10 @@
-#include "peer/origin.h"
+#include "protocol/peer/origin.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "replication/rank_transfer_host.h"
+#include "protocol/replication/rank_transfer_host.h"
 
 namespace holdfast::core {
 namespace {

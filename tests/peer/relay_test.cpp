@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "peer/peer.h"
+#include "protocol/peer/peer.h"
 
 namespace holdfast::core {
 namespace {

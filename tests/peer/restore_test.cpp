@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "peer/peer.h"
+#include "protocol/peer/peer.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {

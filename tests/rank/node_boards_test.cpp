@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "peer/peer.h"
+#include "protocol/peer/peer.h"
 #include "tests/support/test_job.h"
 
 namespace holdfast::core {

@@ -1,5 +1,5 @@
 // A large array's commit that arrives late, or races with other writes of its key.
-#include "recipes/chunked_put.h"
+#include "client/recipes/chunked_put.h"
 #include "tests/recipes/large_array.h"
 
 namespace holdfast::core {

@@ -1,4 +1,4 @@
-#include "recipes/barrier.h"
+#include "client/recipes/barrier.h"
 
 #include <gtest/gtest.h>
 

@@ -2,9 +2,9 @@
 
 #include "base/guard.h"
 #include "base/log_keys.h"
-#include "kademlia/capacity.h"
-#include "membership/view/reset.h"
-#include "replication/decide.h"
+#include "protocol/kademlia/capacity.h"
+#include "protocol/membership/view/reset.h"
+#include "protocol/replication/decide.h"
 #include "wire/codec.h"
 #include "wire/late_answer.h"
 #include "wire/stats.h"

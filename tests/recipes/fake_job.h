@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "recipes/client.h"
+#include "client/recipes/client.h"
 
 namespace holdfast::core {
 

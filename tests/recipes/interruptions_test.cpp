@@ -1,6 +1,6 @@
 // A recipe that is interrupted at any of its calls denies no write, and leaves no chunks behind.
-#include "recipes/ledger.h"
-#include "recipes/log.h"
+#include "client/recipes/ledger.h"
+#include "client/recipes/log.h"
 #include "tests/recipes/large_array.h"
 #include "tests/recipes/model_process.h"
 

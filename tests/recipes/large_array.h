@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "base/guard.h"
-#include "recipes/arrays.h"
-#include "recipes/upload_sweep.h"
+#include "client/recipes/arrays.h"
+#include "client/recipes/upload_sweep.h"
 #include "tests/recipes/fake_job.h"
 
 namespace holdfast::core {

@@ -1,5 +1,5 @@
 // A write that ended Unknown arrives after the call has been repeated with other bytes.
-#include "recipes/ledger.h"
+#include "client/recipes/ledger.h"
 #include "tests/recipes/large_array.h"
 #include "tests/recipes/model_process.h"
 

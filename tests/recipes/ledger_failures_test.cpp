@@ -2,8 +2,8 @@
 
 #include <list>
 
-#include "recipes/hidden_keys.h"
-#include "recipes/ledger.h"
+#include "client/recipes/hidden_keys.h"
+#include "client/recipes/ledger.h"
 #include "tests/recipes/fake_job.h"
 #include "tests/recipes/older_ledger.h"
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "recipes/hidden_keys.h"
-#include "recipes/ledger.h"
+#include "client/recipes/hidden_keys.h"
+#include "client/recipes/ledger.h"
 #include "tests/recipes/each_call.h"
 
 namespace holdfast::core {

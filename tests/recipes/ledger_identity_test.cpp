@@ -3,8 +3,8 @@
 
 #include <random>
 
-#include "recipes/ledger.h"
-#include "recipes/recipe_remains.h"
+#include "client/recipes/ledger.h"
+#include "client/recipes/recipe_remains.h"
 #include "tests/recipes/fake_job.h"
 
 namespace holdfast::core {

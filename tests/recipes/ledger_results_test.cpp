@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "recipes/ledger.h"
+#include "client/recipes/ledger.h"
 #include "tests/recipes/fake_job.h"
 
 namespace holdfast::core {

@@ -1,8 +1,8 @@
-#include "recipes/ledger.h"
+#include "client/recipes/ledger.h"
 
 #include <gtest/gtest.h>
 
-#include "recipes/hidden_keys.h"
+#include "client/recipes/hidden_keys.h"
 #include "tests/recipes/fake_job.h"
 #include "tests/recipes/older_ledger.h"
 

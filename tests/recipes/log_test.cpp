@@ -1,8 +1,8 @@
-#include "recipes/log.h"
+#include "client/recipes/log.h"
 
 #include <gmock/gmock.h>
 
-#include "recipes/recipe_remains.h"
+#include "client/recipes/recipe_remains.h"
 #include "tests/recipes/fake_job.h"
 #include "tests/support/colliding_values.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "recipes/hidden_keys.h"
-#include "recipes/ledger_pages.h"
+#include "client/recipes/hidden_keys.h"
+#include "client/recipes/ledger_pages.h"
 #include "tests/recipes/fake_job.h"
 
 namespace holdfast::core {

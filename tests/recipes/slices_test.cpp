@@ -4,7 +4,7 @@
 #include <numeric>
 #include <random>
 
-#include "recipes/arrays.h"
+#include "client/recipes/arrays.h"
 #include "tests/recipes/fake_job.h"
 
 namespace holdfast::core {

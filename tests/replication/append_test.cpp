@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/log_keys.h"
-#include "replication/writes.h"
+#include "protocol/replication/writes.h"
 #include "tests/replication/one_rank.h"
 #include "wire/codec.h"
 

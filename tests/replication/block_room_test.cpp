@@ -1,4 +1,4 @@
-#include "replication/block_room.h"
+#include "protocol/replication/block_room.h"
 
 #include "tests/replication/one_rank.h"
 

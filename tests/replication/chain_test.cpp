@@ -1,7 +1,7 @@
 // The two ends of a chained round, a message at a time. tests/sim/chain_test.cpp has whole jobs.
 
-#include "replication/follower.h"
-#include "replication/pipeline.h"
+#include "protocol/replication/follower.h"
+#include "protocol/replication/pipeline.h"
 #include "tests/replication/one_rank.h"
 
 namespace holdfast::core {

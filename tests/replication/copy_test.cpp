@@ -1,8 +1,8 @@
-#include "replication/copy.h"
+#include "protocol/replication/copy.h"
 
 #include <map>
 
-#include "replication/follower.h"
+#include "protocol/replication/follower.h"
 #include "tests/replication/one_rank.h"
 #include "tests/storage/colliding_keys.h"
 

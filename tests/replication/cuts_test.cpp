@@ -1,4 +1,4 @@
-#include "replication/cuts.h"
+#include "protocol/replication/cuts.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "replication/decide.h"
+#include "protocol/replication/decide.h"
 
 #include <gtest/gtest.h>
 

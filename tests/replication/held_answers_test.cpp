@@ -1,4 +1,4 @@
-#include "replication/held_answers.h"
+#include "protocol/replication/held_answers.h"
 
 #include "tests/replication/one_rank.h"
 

@@ -1,10 +1,10 @@
 // The rules of lineups and elections, one by one. tests/models/lineup_model_test.cpp has what goes
 // wrong without each, and tests/sim/bench_test.cpp those that take a whole job.
-#include "replication/lineups.h"
+#include "protocol/replication/lineups.h"
 
-#include "membership/view/rosters.h"
-#include "replication/election.h"
-#include "replication/range.h"
+#include "protocol/membership/view/rosters.h"
+#include "protocol/replication/election.h"
+#include "protocol/replication/range.h"
 #include "tests/replication/one_rank.h"
 
 namespace holdfast::core {

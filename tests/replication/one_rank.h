@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "replication/rank_transfer_host.h"
-#include "replication/replica.h"
-#include "replication/services.h"
+#include "protocol/replication/rank_transfer_host.h"
+#include "protocol/replication/replica.h"
+#include "protocol/replication/services.h"
 
 namespace holdfast::core {
 

@@ -1,4 +1,4 @@
-#include "replication/writes.h"
+#include "protocol/replication/writes.h"
 #include "tests/replication/one_rank.h"
 
 namespace holdfast::core {

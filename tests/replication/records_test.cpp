@@ -1,4 +1,4 @@
-#include "replication/records.h"
+#include "protocol/replication/records.h"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
-#include "replication/writes.h"
+#include "protocol/replication/writes.h"
 
 #include <gtest/gtest.h>
 
 #include "base/guard.h"
-#include "replication/follower.h"
+#include "protocol/replication/follower.h"
 #include "tests/replication/one_rank.h"
 #include "wire/codec.h"
 #include "wire/guarded_put.h"

@@ -1,4 +1,4 @@
-#include "runtime/busy_poller.h"
+#include "node/runtime/busy_poller.h"
 
 #include <gtest/gtest.h>
 

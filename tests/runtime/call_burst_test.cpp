@@ -1,4 +1,4 @@
-#include "runtime/call_burst.h"
+#include "node/runtime/call_burst.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "runtime/pending_calls.h"
+#include "node/runtime/pending_calls.h"
 
 namespace holdfast::core {
 namespace {

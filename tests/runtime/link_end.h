@@ -1,9 +1,9 @@
 #pragma once
 
-#include "runtime/address.h"
-#include "runtime/links.h"
-#include "runtime/networking.h"
-#include "runtime/socket.h"
+#include "node/runtime/address.h"
+#include "node/runtime/links.h"
+#include "node/runtime/networking.h"
+#include "node/runtime/socket.h"
 #include "tests/support/test_job.h"
 
 namespace holdfast::core {

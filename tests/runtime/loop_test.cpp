@@ -1,4 +1,4 @@
-#include "runtime/loop.h"
+#include "node/runtime/loop.h"
 
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>
@@ -6,8 +6,8 @@
 #include <future>
 #include <map>
 
-#include "flow/deadlines.h"
-#include "peer/peer.h"
+#include "protocol/flow/deadlines.h"
+#include "protocol/peer/peer.h"
 
 namespace holdfast::core {
 namespace {

@@ -1,11 +1,11 @@
-#include "runtime/memory_gauge.h"
+#include "node/runtime/memory_gauge.h"
 
 #include <gtest/gtest.h>
 
 #include <fstream>
 
-#include "runtime/clock.h"
-#include "tools/system/files.h"
+#include "command/system/files.h"
+#include "node/runtime/clock.h"
 
 namespace holdfast::core {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/presence.h"
+#include "node/runtime/presence.h"
 
 #include <gtest/gtest.h>
 #include <sys/socket.h>

@@ -1,4 +1,4 @@
-#include "runtime/process_state.h"
+#include "node/runtime/process_state.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>
@@ -8,9 +8,9 @@
 #include <csignal>
 #include <fstream>
 
-#include "runtime/processor_gauge.h"
+#include "command/system/files.h"
+#include "node/runtime/processor_gauge.h"
 #include "tests/support/checks.h"
-#include "tools/system/files.h"
 
 namespace holdfast::core {
 namespace {

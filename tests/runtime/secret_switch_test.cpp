@@ -1,11 +1,11 @@
-#include "runtime/secret_switch.h"
+#include "node/runtime/secret_switch.h"
 
 #include <gtest/gtest.h>
 
 #include <fstream>
 #include <set>
 
-#include "runtime/local_socket.h"
+#include "node/runtime/local_socket.h"
 
 namespace holdfast::core {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/shared_memory.h"
+#include "node/runtime/shared_memory.h"
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>
@@ -6,7 +6,7 @@
 
 #include <csignal>
 
-#include "storage/board.h"
+#include "protocol/storage/board.h"
 
 namespace holdfast::core {
 namespace {

@@ -3,10 +3,10 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include "runtime/handshake.h"
-#include "runtime/shared_memory.h"
-#include "runtime/socket.h"
-#include "runtime/socket_table.h"
+#include "node/runtime/handshake.h"
+#include "node/runtime/shared_memory.h"
+#include "node/runtime/socket.h"
+#include "node/runtime/socket_table.h"
 
 namespace holdfast::core {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "sim/measures/overload.h"
+#include "testing/sim/measures/overload.h"
 
 namespace holdfast::sim {
 namespace {

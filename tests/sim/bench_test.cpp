@@ -1,8 +1,8 @@
 // Holders that go on without a late one, and the survivors that have to find that out.
 #include <gtest/gtest.h>
 
-#include "replication/replica.h"
-#include "sim/checks/players.h"
+#include "protocol/replication/replica.h"
+#include "testing/sim/checks/players.h"
 #include "tests/sim/script.h"
 #include "wire/codec.h"
 

@@ -5,10 +5,10 @@
 
 #include <cstdlib>
 
-#include "sim/checks/invariants.h"
-#include "sim/load/load.h"
-#include "sim/measures/meter.h"
-#include "sim/network/hardware.h"
+#include "testing/sim/checks/invariants.h"
+#include "testing/sim/load/load.h"
+#include "testing/sim/measures/meter.h"
+#include "testing/sim/network/hardware.h"
 
 namespace holdfast::sim {
 

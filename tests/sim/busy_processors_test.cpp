@@ -1,7 +1,7 @@
 // Blocks beside small calls, on ranks that are short of processor time.
 #include <fmt/format.h>
 
-#include "sim/network/hardware.h"
+#include "testing/sim/network/hardware.h"
 #include "tests/sim/coded_job.h"
 
 namespace holdfast::sim {

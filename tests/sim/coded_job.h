@@ -4,9 +4,9 @@
 
 #include <random>
 
-#include "coding/keeper.h"
-#include "coding/policy.h"
-#include "replication/replica.h"
+#include "protocol/coding/keeper.h"
+#include "protocol/coding/policy.h"
+#include "protocol/replication/replica.h"
 #include "tests/sim/script.h"
 
 namespace holdfast::sim {

@@ -1,7 +1,7 @@
 // Coded blocks after their keepers have failed.
-#include "sim/checks/fragments.h"
-#include "sim/faults/departures.h"
-#include "sim/whole_page.h"
+#include "testing/sim/checks/fragments.h"
+#include "testing/sim/faults/departures.h"
+#include "testing/sim/whole_page.h"
 #include "tests/sim/coded_job.h"
 
 namespace holdfast::sim {

@@ -3,8 +3,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "sim/measures/overload.h"
-#include "sim/whole_page.h"
+#include "testing/sim/measures/overload.h"
+#include "testing/sim/whole_page.h"
 #include "tests/sim/burst.h"
 #include "tests/sim/coded_job.h"
 

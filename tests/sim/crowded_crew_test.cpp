@@ -3,7 +3,7 @@
 
 #include <cmath>
 
-#include "sim/network/hardware.h"
+#include "testing/sim/network/hardware.h"
 #include "tests/sim/coded_job.h"
 
 namespace holdfast::sim {

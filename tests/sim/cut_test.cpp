@@ -2,10 +2,10 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "sim/cluster.h"
-#include "sim/faults/injector.h"
-#include "sim/load/load.h"
-#include "sim/network/hardware.h"
+#include "testing/sim/cluster.h"
+#include "testing/sim/faults/injector.h"
+#include "testing/sim/load/load.h"
+#include "testing/sim/network/hardware.h"
 #include "wire/codec.h"
 #include "wire/cut_terms.h"
 

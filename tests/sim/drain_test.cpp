@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "membership/view/announcements.h"
+#include "protocol/membership/view/announcements.h"
 #include "tests/sim/script.h"
 #include "wire/codec.h"
 

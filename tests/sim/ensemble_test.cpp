@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 #include <sched.h>
 
-#include "sim/cluster.h"
-#include "sim/ensemble/ensemble_costs.h"
-#include "sim/ensemble/ensemble_trial.h"
+#include "testing/sim/cluster.h"
+#include "testing/sim/ensemble/ensemble_costs.h"
+#include "testing/sim/ensemble/ensemble_trial.h"
 
 namespace holdfast::sim {
 namespace {

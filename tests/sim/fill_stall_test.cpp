@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "sim/load/stock.h"
+#include "testing/sim/load/stock.h"
 #include "tests/sim/script.h"
 
 namespace holdfast::sim {

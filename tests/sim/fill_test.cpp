@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "sim/measures/repair_run.h"
+#include "testing/sim/measures/repair_run.h"
 #include "tests/sim/fill_job.h"
 #include "wire/codec.h"
 

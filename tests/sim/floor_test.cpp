@@ -1,7 +1,7 @@
 // Only a recovery lowers the floor.
 #include <gtest/gtest.h>
 
-#include "membership/view/safety.h"
+#include "protocol/membership/view/safety.h"
 #include "script.h"
 #include "wire/codec.h"
 

@@ -1,5 +1,5 @@
 // Old values that snapshots keep: they stay within the budget, and never make a store full.
-#include "sim/faults/slow_snapshots.h"
+#include "testing/sim/faults/slow_snapshots.h"
 #include "tests/sim/coded_job.h"
 
 namespace holdfast::sim {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "storage/table.h"
+#include "protocol/storage/table.h"
 #include "tests/sim/script.h"
 
 namespace holdfast::sim {

@@ -1,5 +1,5 @@
 // Ranks that leave, fail or are restarted while they keep fragments.
-#include "sim/faults/departures.h"
+#include "testing/sim/faults/departures.h"
 #include "tests/sim/coded_job.h"
 
 namespace holdfast::sim {

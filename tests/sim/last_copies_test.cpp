@@ -1,6 +1,6 @@
 // A copy counts by the part of the log that it has, whether or not its member is on the list.
 
-#include "membership/council/disputes.h"
+#include "protocol/membership/council/disputes.h"
 #include "tests/sim/fill_job.h"
 #include "wire/codec.h"
 

@@ -2,7 +2,7 @@
 // fault.
 #include <fmt/format.h>
 
-#include "sim/faults/departures.h"
+#include "testing/sim/faults/departures.h"
 #include "tests/sim/coded_job.h"
 #include "wire/codec.h"
 

@@ -4,9 +4,9 @@
 
 #include <map>
 
-#include "recipes/arrays.h"
-#include "recipes/checkpoints.h"
-#include "replication/decide.h"
+#include "client/recipes/arrays.h"
+#include "client/recipes/checkpoints.h"
+#include "protocol/replication/decide.h"
 
 namespace holdfast::core {
 namespace {

@@ -1,5 +1,5 @@
 // When blocks are repaired, and how few bytes that takes.
-#include "sim/checks/fragments.h"
+#include "testing/sim/checks/fragments.h"
 #include "tests/sim/coded_job.h"
 
 namespace holdfast::sim {

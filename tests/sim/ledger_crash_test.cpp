@@ -2,9 +2,9 @@
 
 #include <list>
 
-#include "recipes/ledger.h"
-#include "sim/ensemble/program.h"
-#include "sim/faults/injector.h"
+#include "client/recipes/ledger.h"
+#include "testing/sim/ensemble/program.h"
+#include "testing/sim/faults/injector.h"
 
 namespace holdfast::sim {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <list>
 
-#include "recipes/ledger.h"
-#include "sim/ensemble/program.h"
+#include "client/recipes/ledger.h"
+#include "testing/sim/ensemble/program.h"
 
 namespace holdfast::sim {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "storage/row_count.h"
-#include "storage/table.h"
+#include "protocol/storage/row_count.h"
+#include "protocol/storage/table.h"
 #include "tests/sim/script.h"
 #include "wire/scan.h"
 

@@ -1,4 +1,4 @@
-#include "recipes/log.h"
+#include "client/recipes/log.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -6,8 +6,8 @@
 #include <list>
 
 #include "base/log_keys.h"
-#include "sim/ensemble/program.h"
-#include "sim/faults/injector.h"
+#include "testing/sim/ensemble/program.h"
+#include "testing/sim/faults/injector.h"
 
 namespace holdfast::sim {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "sim/faults/injector.h"
-#include "sim/measures/overload.h"
+#include "testing/sim/faults/injector.h"
+#include "testing/sim/measures/overload.h"
 
 namespace holdfast::sim {
 namespace {

@@ -1,4 +1,4 @@
-#include "sim/measures/noise.h"
+#include "testing/sim/measures/noise.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "sim/measures/overload.h"
+#include "testing/sim/measures/overload.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "replication/replica.h"
+#include "protocol/replication/replica.h"
 #include "tests/sim/script.h"
 
 namespace holdfast::sim {

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "sim/measures/repair_run.h"
+#include "testing/sim/measures/repair_run.h"
 #include "tests/sim/script.h"
 
 namespace holdfast::sim {

@@ -5,11 +5,11 @@
 
 #include <map>
 
-#include "membership/view/restoring.h"
-#include "sim/checks/aftermath.h"
-#include "sim/checks/invariants.h"
-#include "sim/describe.h"
-#include "sim/faults/nemesis.h"
+#include "protocol/membership/view/restoring.h"
+#include "testing/sim/checks/aftermath.h"
+#include "testing/sim/checks/invariants.h"
+#include "testing/sim/describe.h"
+#include "testing/sim/faults/nemesis.h"
 #include "wire/codec.h"
 
 namespace holdfast::sim {

@@ -1,4 +1,4 @@
-#include "sim/measures/scale.h"
+#include "testing/sim/measures/scale.h"
 
 #include <gtest/gtest.h>
 

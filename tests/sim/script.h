@@ -2,11 +2,11 @@
 
 #include <string>
 
-#include "sim/checks/invariants.h"
-#include "sim/describe.h"
-#include "sim/faults/injector.h"
-#include "sim/load/clients.h"
-#include "sim/trace.h"
+#include "testing/sim/checks/invariants.h"
+#include "testing/sim/describe.h"
+#include "testing/sim/faults/injector.h"
+#include "testing/sim/load/clients.h"
+#include "testing/sim/trace.h"
 
 namespace holdfast::sim {
 

@@ -1,10 +1,10 @@
-#include "sim/search.h"
+#include "testing/sim/search.h"
 
 #include <gtest/gtest.h>
 
 #include <sstream>
 
-#include "sim/faults/plan.h"
+#include "testing/sim/faults/plan.h"
 
 namespace holdfast::sim {
 namespace {

@@ -1,7 +1,7 @@
 // Nodes that stop for a moment cost little, and no snapshot.
 #include <gmock/gmock.h>
 
-#include "sim/whole_page.h"
+#include "testing/sim/whole_page.h"
 #include "tests/sim/coded_job.h"
 #include "wire/codec.h"
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "sim/faults/departures.h"
+#include "testing/sim/faults/departures.h"
 #include "tests/sim/script.h"
 #include "wire/codec.h"
 

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "sim/checks/aftermath.h"
+#include "testing/sim/checks/aftermath.h"
 #include "tests/sim/script.h"
 
 namespace holdfast::sim {

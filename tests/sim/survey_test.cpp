@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "policy/health.h"
-#include "sim/faults/injector.h"
-#include "sim/load/blocking_caller.h"
+#include "client/policy/health.h"
+#include "testing/sim/faults/injector.h"
+#include "testing/sim/load/blocking_caller.h"
 
 namespace holdfast::sim {
 namespace {

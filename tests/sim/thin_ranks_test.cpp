@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "sim/load/thin_crowd.h"
+#include "testing/sim/load/thin_crowd.h"
 #include "tests/sim/script.h"
 
 namespace holdfast::sim {

@@ -1,5 +1,5 @@
 // A rank is silent during a turn of its loop, so no turn may grow with the data.
-#include "storage/row_count.h"
+#include "protocol/storage/row_count.h"
 #include "tests/sim/fill_job.h"
 #include "wire/codec.h"
 

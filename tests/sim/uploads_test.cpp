@@ -1,7 +1,7 @@
 // Transfers of blocks that outlast their calls, and the line in which a node's blocks wait.
 #include <fmt/format.h>
 
-#include "sim/checks/fragments.h"
+#include "testing/sim/checks/fragments.h"
 #include "tests/sim/burst.h"
 #include "tests/sim/coded_job.h"
 

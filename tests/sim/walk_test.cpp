@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "kademlia/node_groups.h"
-#include "replication/replica.h"
-#include "sim/measures/meter.h"
+#include "protocol/kademlia/node_groups.h"
+#include "protocol/replication/replica.h"
+#include "testing/sim/measures/meter.h"
 #include "tests/sim/script.h"
 
 namespace holdfast::sim {

@@ -1,7 +1,7 @@
 #include "fake_job.h"
 
-#include "membership/view/crew_image.h"
-#include "membership/view/restoring.h"
+#include "protocol/membership/view/crew_image.h"
+#include "protocol/membership/view/restoring.h"
 #include "snapshot/part_reader.h"
 #include "wire/listed_block.h"
 #include "wire/view_image.h"

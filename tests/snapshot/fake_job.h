@@ -6,12 +6,12 @@
 #include <mutex>
 #include <random>
 
-#include "membership/view/view.h"
+#include "command/system/files.h"
+#include "protocol/membership/view/view.h"
+#include "protocol/storage/row.h"
 #include "snapshot/save_news.h"
 #include "snapshot/writer.h"
-#include "storage/row.h"
 #include "tests/support/checks.h"
-#include "tools/system/files.h"
 
 namespace holdfast::core {
 

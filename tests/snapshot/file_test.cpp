@@ -8,8 +8,8 @@
 #include <csignal>
 #include <thread>
 
-#include "directory/directory.h"
-#include "tools/system/files.h"
+#include "command/system/files.h"
+#include "node/directory/directory.h"
 
 namespace holdfast::core {
 namespace {

@@ -4,9 +4,9 @@
 #include <fstream>
 #include <thread>
 
-#include "config/options.h"
+#include "client/config/options.h"
 #include "holdfast/store.h"
-#include "rank/rank.h"
+#include "node/rank/rank.h"
 #include "snapshot/restore.h"
 
 namespace {

@@ -2,11 +2,11 @@
 
 #include <future>
 
+#include "command/launcher/job.h"
 #include "fake_job.h"
-#include "guest/attach.h"
-#include "sim/whole_page.h"
+#include "node/guest/attach.h"
 #include "snapshot/save.h"
-#include "tools/launcher/job.h"
+#include "testing/sim/whole_page.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {

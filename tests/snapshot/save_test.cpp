@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "fake_job.h"
-#include "flow/timing.h"
+#include "protocol/flow/timing.h"
 #include "snapshot/save.h"
 #include "snapshot/series.h"
 #include "snapshot/series_entries.h"

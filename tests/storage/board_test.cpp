@@ -1,4 +1,4 @@
-#include "storage/board.h"
+#include "protocol/storage/board.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "storage/table_scan.h"
+#include "protocol/storage/table_scan.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -8,8 +8,8 @@
 #include <random>
 #include <set>
 
-#include "storage/key_index.h"
-#include "storage/row_count.h"
+#include "protocol/storage/key_index.h"
+#include "protocol/storage/row_count.h"
 
 namespace holdfast::core {
 namespace {

@@ -1,4 +1,4 @@
-#include "storage/table.h"
+#include "protocol/storage/table.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

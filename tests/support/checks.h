@@ -5,7 +5,7 @@
 #include <functional>
 #include <thread>
 
-#include "runtime/clock.h"
+#include "node/runtime/clock.h"
 
 // What tests of real threads and processes ask: whether something comes about, and why it failed.
 namespace holdfast::core {

@@ -3,8 +3,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include "api/boundary.h"
-#include "runtime/socket.h"
+#include "client/api/boundary.h"
+#include "node/runtime/socket.h"
 
 namespace holdfast::core {
 

@@ -4,12 +4,12 @@
 
 #include <future>
 
-#include "guest/attach.h"
+#include "command/system/files.h"
+#include "command/system/process.h"
 #include "holdfast/store.h"
-#include "rank/rank.h"
+#include "node/guest/attach.h"
+#include "node/rank/rank.h"
 #include "tests/support/checks.h"
-#include "tools/system/files.h"
-#include "tools/system/process.h"
 
 // Jobs whose ranks a test reaches into. For ranks that are programs, use tools::Job.
 namespace holdfast::core {

@@ -1,5 +1,5 @@
 // The order in which a receiver pulls blocks, and how long their sender keeps them.
-#include "transfer/block_receiver.h"
+#include "protocol/transfer/block_receiver.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "transfer/path_limits.h"
+#include "protocol/transfer/path_limits.h"
 
 #include <gtest/gtest.h>
 

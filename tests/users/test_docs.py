@@ -51,6 +51,6 @@ class Pages(PageTest):
 
     def test_settings_are_all_listed(self):
         page = (SOURCE / "docs/settings.md").read_text()
-        code = "".join(file.read_text() for file in (SOURCE / "src/config").glob("*.cpp"))
+        code = "".join(file.read_text() for file in (SOURCE / "src/client/config").glob("*.cpp"))
         read = {name.upper() for name in re.findall(r'sources\s*\.(?:text|number)\("(\w+)"', code)}
         self.assertEqual(set(re.findall(r"HOLDFAST_(\w+)", page)), read)

@@ -4,7 +4,7 @@ One of eight ranks crashes, and restarts with less memory, as on a smaller spare
 then overwrites each of its blocks once.
 
 Promise: docs/settings.md (only the repair of an unavailable range exceeds the budget, by as much again).
-Cause (read): Keeper::fits in src/coding/keeper.cpp gave an overwrite credit for the fragment that it
+Cause (read): Keeper::fits in src/protocol/coding/keeper.cpp gave an overwrite credit for the fragment that it
 replaced, though this keeper had no fragment of the old block. The control puts new keys instead.
 """
 

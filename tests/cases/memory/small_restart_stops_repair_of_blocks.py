@@ -5,8 +5,8 @@ The others have room for all blocks many times over, and repair them if that ran
 
 Promise: docs/recovery.md (a job handles the failure of one domain by itself), and a restart never weakens
 the job. With whole copies, repair passes a full rank over.
-Cause (read): choose_code in src/kademlia/codes.cpp makes every rank that is up a keeper, and Scatter::on in
-src/coding/scatter.cpp ended a rewrite at the first keeper that is full. The control restarts no rank.
+Cause (read): choose_code in src/protocol/kademlia/codes.cpp makes every rank that is up a keeper, and Scatter::on in
+src/protocol/coding/scatter.cpp ended a rewrite at the first keeper that is full. The control restarts no rank.
 """
 
 import os

@@ -2,7 +2,7 @@
 is set down. The next run lacks their acknowledged writes. Release 0.6.0 saves them.
 
 Promise: docs/slurm.md (the job saves before it is requeued).
-Cause (read; the control shows that the ID decides): is_own_user in src/runtime/local_socket.cpp is
+Cause (read; the control shows that the ID decides): is_own_user in src/node/runtime/local_socket.cpp is
 false of everybody there, so PresenceWatch::exists takes the task's hold on SIGTERM for absent.
 The save takes 2 s. With --control the ranks have the ID 1000 in their namespaces.
 """

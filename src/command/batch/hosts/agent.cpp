@@ -1,0 +1,212 @@
+#include "command/batch/hosts/agent.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <list>
+
+#include "base/checksum.h"
+#include "client/config/launcher.h"
+#include "command/batch/allocation.h"
+#include "command/batch/signal_relay.h"
+#include "command/system/process_tree.h"
+#include "command/system/say.h"
+
+namespace holdfast::tools {
+namespace {
+
+constexpr const char* kMemberMarkVariable = "HOLDFAST_LAUNCH_MARK";  // BOARD:MEMBER:ATTEMPT.
+
+std::string mark_of(const Noticeboard& board) {
+  return fmt::format("{:x}", core::hash_of(board.path().native()));
+}
+
+// As srun would give them: the script's, on top of those that this process was started with.
+Variables variables_for_processes(const HostOrders& orders) {
+  Variables variables(orders.added.begin(), orders.added.end());
+  variables.insert(orders.inherited.begin(), orders.inherited.end());
+  if (!core::process_environment("PBS_NODEFILE").empty()) variables.erase("PBS_NODEFILE");
+  return variables;
+}
+
+// Starts a host's tasks, passes signals on to them, and sees to it that nothing outlasts the job.
+class Agent {
+ public:
+  Agent(Noticeboard board, const Orders& orders, const std::string& host)
+      : board_(std::move(board)), host_(host), period_(orders.period) {
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+    // The remote command's own output would block once its other end has gone silent.
+    const std::filesystem::path log = board_.job_directory() / "launch.out";
+    const Descriptor output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+    Launch task{.command = {own_program(), "launch", "--board", board_.path()},
+                .environment = variables_for_processes(orders.on_hosts),
+                .output = output.get(),
+                .hidden = {"SLURM_"}};
+    task.environment[kHostVariable] = host;
+    for (const auto& [name, tasks] : orders.on_hosts.hosts) {
+      for (uint32_t seat = 0; name == host && seat < (orders.members > 0 ? 1 : tasks); ++seat) {
+        task.environment[kSeatVariable] = std::to_string(seat);
+        tasks_.emplace_back(task);
+      }
+    }
+  }
+
+  int run() {
+    constexpr timespec kTick{.tv_sec = 0, .tv_nsec = 100'000'000};
+    int highest = 0;
+    for (Clock::time_point next_look; !tasks_.empty() && Clock::now() < kill_at_;) {
+      const int signal = sigtimedwait(&signals_, nullptr, &kTick);
+      if (signal == SIGTERM) {
+        terminate();
+      } else if (signal > 0 && signal != SIGHUP) {  // That is only the end of the remote command.
+        for (const Process& task : tasks_) task.signal(signal);
+      }
+      tasks_.remove_if([&](Process& task) {
+        const std::optional<int> code = task.exit_code();
+        highest = std::max(highest, code.value_or(0));
+        return code.has_value();
+      });
+      if (Clock::now() < next_look) continue;
+      next_look = Clock::now() + period_;
+      look_at_board();
+    }
+    tasks_.clear();
+    signal_members(board_, SIGKILL, is_any);
+    return highest;
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  static bool is_any(uint32_t /*member*/, uint32_t /*attempt*/) { return true; }
+
+  void terminate() {
+    if (kill_at_ != Clock::time_point::max()) return;
+    kill_at_ = Clock::now() + kTimeToEnd;
+    for (const Process& task : tasks_) task.signal(SIGTERM);
+    std::ignore = board_.raise(Noticeboard::ending_flag(host_));
+    signal_members(board_, SIGTERM, is_any);
+  }
+
+  void look_at_board() {
+    has_started_ = has_started_ || board_.roster();
+    const bool is_cancelled = board_.is_raised(Noticeboard::kCancelled);
+    if (is_cancelled && has_started_ && !board_.is_raised(Noticeboard::kSuperseded)) {
+      terminate();
+    } else if (is_cancelled || (!has_started_ && Clock::now() > began_ + 2 * kTimeToStart)) {
+      kill_at_ = {};
+    }
+  }
+
+  const Noticeboard board_;
+  const std::string host_;
+  const core::Duration period_;
+  const sigset_t signals_ = relayed_signals();
+  const Clock::time_point began_ = Clock::now();
+  std::list<Process> tasks_;
+  bool has_started_ = false;  // The script has posted a roster. It may die before that.
+  Clock::time_point kill_at_ = Clock::time_point::max();
+};
+
+// Each process opens the input itself, as under Slurm.
+void open_input(const Orders& orders) {
+  const Descriptor input(
+      open(orders.input.empty() ? "/dev/null" : orders.input.c_str(), O_RDONLY | O_CLOEXEC));
+  if (input.get() < 0) {
+    say("holdfast: a task gets no standard input, as its node cannot read {:?}\n", orders.input);
+    return;
+  }
+  lseek(input.get(), static_cast<off_t>(orders.input_offset), SEEK_SET);
+  checked(dup2(input.get(), STDIN_FILENO), "cannot open the standard input");
+}
+
+// Returns only if it cannot.
+int become(std::vector<std::string> command) {
+  constexpr int kNoSuchProgram = 127;
+  std::vector<char*> arguments(command.size() + 1);
+  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
+  sigset_t none;
+  sigemptyset(&none);
+  pthread_sigmask(SIG_SETMASK, &none, nullptr);
+  execvp(arguments[0], arguments.data());
+  const std::string cause = std::generic_category().message(errno);
+  say("holdfast: cannot run {:?}: {}\n", command.front(), cause);
+  return kNoSuchProgram;
+}
+
+// In this very process, as MPI's launcher has given it descriptors, and watches its ID.
+int become_member_process(const Noticeboard& board, const Orders& orders, const Ticket& ticket) {
+  Variables variables(ticket.variables.begin(), ticket.variables.end());
+  variables[kMemberMarkVariable] =
+      fmt::format("{}:{}:{}", mark_of(board), ticket.member, ticket.attempt);
+  variables.merge(variables_for_processes(orders.on_hosts));
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread runs.
+  for (const auto& [name, value] : variables) setenv(name.c_str(), value.c_str(), 1);
+  open_input(orders);
+  return become(orders.programs.at(orders.place_of(ticket.member).program).command);
+}
+
+// Stands for rsh, as MPICH's launcher quotes for a shell, and pbs_tmrsh has none.
+int act_as_remote_shell(const HostOrders& orders, std::span<const std::string> words) {
+  if (words.size() < 2 || !is_plain_name(words[0]))
+    throw std::invalid_argument("MPI's launcher has given no host and command");
+  const std::string line = fmt::format("{}", fmt::join(words.subspan(1), " "));
+  return become(fill_in(orders.remote, {{"{host}", words[0]}}, {"/bin/sh", "-c", line}));
+}
+
+// The job ends only once its successor has been accepted.
+int hand_on(const Noticeboard& board, const HostOrders& orders) {
+  std::ignore = board.raise(Noticeboard::kHandedOn);
+  if (!orders.resubmit.empty()) {
+    const Launch submit{.command = orders.resubmit,
+                        .environment = {orders.inherited.begin(), orders.inherited.end()},
+                        .hidden = {"HOLDFAST_"}};
+    Errand errand(submit);
+    if (!errand.await()) {
+      board.lower(Noticeboard::kHandedOn);
+      say("--resubmit {}: {}\n", errand.exit_code() ? "has failed" : "has not returned",
+          errand.output());
+      return 1;
+    }
+  }
+  return board.raise(Noticeboard::kCancelled) || board.is_raised(Noticeboard::kCancelled) ? 0 : 1;
+}
+
+}  // namespace
+
+int run_ticket(const Ticket& ticket, std::span<const std::string> words) {
+  const Noticeboard board(ticket.board);
+  const std::optional<Orders> orders = board.orders();
+  if (!orders) {
+    throw std::runtime_error(fmt::format(
+        "this host cannot read {:?}; launch the job from a directory that all hosts share",
+        ticket.board));
+  }
+  std::filesystem::current_path(orders->on_hosts.working_directory);
+  if (ticket.job == Ticket::Job::kAgent) return Agent(board, *orders, ticket.host).run();
+  if (ticket.job == Ticket::Job::kHandOn) return hand_on(board, orders->on_hosts);
+  if (ticket.job == Ticket::Job::kRemoteShell) return act_as_remote_shell(orders->on_hosts, words);
+  return become_member_process(board, *orders, ticket);
+}
+
+void signal_members(const Noticeboard& board, int signal,
+                    const std::function<bool(uint32_t, uint32_t)>& picks) {
+  const std::string own = mark_of(board);
+  for (const Kin& kin : all_processes()) {
+    const std::vector<std::string> mark =
+        absl::StrSplit(variable_of(kin.id, kMemberMarkVariable), ':');
+    uint32_t member = 0;
+    uint32_t attempt = 0;
+    if (mark.size() == 3 && mark[0] == own && absl::SimpleAtoi(mark[1], &member) &&
+        absl::SimpleAtoi(mark[2], &attempt) && picks(member, attempt)) {
+      kill(kin.id, signal);
+    }
+  }
+}
+
+}  // namespace holdfast::tools

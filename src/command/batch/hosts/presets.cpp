@@ -1,0 +1,206 @@
+#include "command/batch/hosts/presets.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
+#include <ctime>
+
+#include "client/config/launcher.h"
+#include "client/config/topology/host_lists.h"
+#include "command/batch/hosts/commands.h"
+#include "command/system/say.h"
+#include "command/system/shell_words.h"
+
+namespace holdfast::tools {
+namespace {
+
+struct Preset {
+  const char* remote = "";
+  const char* mpi = "mpiexec --hosts {hosts} --ppn {tasks_per_node} -n {tasks}";
+  const char* probe = "";  // If it is not `true` by way of `remote`.
+  bool ends_with_first_host = false;
+};
+
+Preset preset_of(const std::string& via) {
+  if (via == "pbs") return {.remote = "pbs_tmrsh {host}", .ends_with_first_host = true};
+  if (via == "ssh") return {.remote = "ssh -o BatchMode=yes -o ConnectTimeout=20 {host} {command}"};
+  if (via != "flux") return {};
+  // Flux kills a job that loses a node, so each agent is a job. A probe must not wait for a core.
+  return {.remote =
+              "flux run --nodes=1 --ntasks=1 --requires=host:{host} -o cpu-affinity=off -o pmi=off",
+          .mpi = "flux run --nodes={nodes} --ntasks={tasks} --requires=host:{hosts}",
+          .probe = "flux ping --count=1 {host}",
+          .ends_with_first_host = true};
+}
+
+core::Duration time_since_1970() {
+  return std::chrono::duration_cast<core::Duration>(
+      std::chrono::system_clock::now().time_since_epoch());
+}
+
+std::string ask_batch_system(const std::vector<std::string>& command, std::string_view instead) {
+  std::string problem;
+  try {
+    Errand errand(Launch{command});
+    if (const std::optional<std::string> output = errand.await()) {
+      return std::string(absl::StripAsciiWhitespace(*output));
+    }
+    problem = errand.exit_code() ? errand.output() : "it does not answer";
+  } catch (const std::system_error& error) {
+    problem = error.what();
+  }
+  throw std::invalid_argument(
+      fmt::format("`{} {}` has failed: {}; run this in a batch job, or give {}", command[0],
+                  command[1], std::string(absl::StripAsciiWhitespace(problem)), instead));
+}
+
+std::vector<std::string> names_in_file(const std::string& file) {
+  std::vector<std::string> names;
+  const std::string text = read_file(file);
+  // Editors on Windows begin a file with a byte order mark.
+  for (const auto line : absl::StrSplit(absl::StripPrefix(text, "\xEF\xBB\xBF"), '\n')) {
+    const auto name = absl::StripAsciiWhitespace(line.substr(0, line.find('#')));
+    if (!name.empty()) names.emplace_back(name);
+  }
+  return names;
+}
+
+std::vector<std::string> host_names(const HostOptions& options) {
+  if (!options.hosts.empty()) return core::expand_hosts(options.hosts);
+  if (!options.host_file.empty()) return names_in_file(options.host_file);
+  if (options.via == "flux") {
+    return core::expand_hosts(ask_batch_system({"flux", "getattr", "hostlist"}, "--hosts"));
+  }
+  if (options.via != "pbs") throw std::invalid_argument("name the hosts, by --hosts or --hostfile");
+  const std::string file = core::process_environment("PBS_NODEFILE");
+  if (!file.empty()) return names_in_file(file);
+  throw std::invalid_argument("--via pbs runs inside a PBS job, and PBS_NODEFILE is not set");
+}
+
+decltype(HostOrders::hosts) hosts_with_tasks(const HostOptions& options) {
+  decltype(HostOrders::hosts) hosts;
+  std::map<std::string, size_t> places;
+  for (const std::string& name : host_names(options)) {
+    if (!is_plain_name(name)) {
+      throw std::invalid_argument(fmt::format(
+          "{:?} is no host's name; give one to a line, of letters, digits, dots, dashes and "
+          "underscores, with a letter or a digit first",
+          name));
+    }
+    const auto [place, is_new] = places.try_emplace(name, hosts.size());
+    if (is_new) hosts.emplace_back(name, 0);
+    uint32_t& tasks = hosts[place->second].second;
+    tasks = options.per_host > 0 ? options.per_host : tasks + 1;
+  }
+  if (hosts.empty()) throw std::invalid_argument("the list of hosts is empty");
+  return hosts;
+}
+
+std::vector<std::string> pattern_of(const char* option, const std::string& line,
+                                    const char* placeholder) {
+  if (absl::StrContains(line, placeholder)) return split_words(line);
+  throw std::invalid_argument(fmt::format(
+      "{} is {:?}, which lacks {}; see `holdfast launch --help`", option, line, placeholder));
+}
+
+void note_frailty(const Orders& orders, std::string_view lack) {
+  if (orders.spares > 0)
+    throw std::invalid_argument(fmt::format("--spares is given, but {}", lack));
+  say("holdfast: {}\n", lack);
+}
+
+void ask_pbs(const Orders& orders, HostOrders& made) {
+  const std::string id = core::process_environment("PBS_JOBID");
+  const PbsJob job = parse_pbs_job(ask_batch_system({"qstat", "-f", id}, "--time-limit"));
+  if (!job.outlives_nodes) {
+    note_frailty(
+        orders,
+        "PBS will end this job if it loses a node; submit it with -W tolerate_node_failures=all");
+  }
+  if (!job.time_limit) return;
+  if (!job.began)
+    throw std::invalid_argument("qstat does not say when the job began; give --time-limit");
+  made.time_limit = *job.time_limit;
+  made.ends_at = *job.began + *job.time_limit;
+}
+
+void ask_flux(const Orders& orders, HostOrders& made) {
+  // By default, a job of over 33 hosts has some that pass on the others' messages.
+  const std::string depth = ask_batch_system({"flux", "getattr", "tbon.maxlevel"}, "--time-limit");
+  if (depth != "0" && depth != "1") {
+    note_frailty(orders,
+                 "Flux will end this job if it loses one of its routers; submit it with "
+                 "--broker-opts=-Stbon.topo=kary:0");
+  }
+  // It gives the largest number that it has if there is no limit.
+  constexpr double kNoLimit = 1e9;
+  const std::string text = ask_batch_system({"flux", "job", "timeleft"}, "--time-limit");
+  double seconds = 0;
+  if (!absl::SimpleAtod(text, &seconds) || !(seconds >= 0)) {
+    throw std::invalid_argument(
+        fmt::format("`flux job timeleft` says {:?}; give --time-limit", text));
+  }
+  if (seconds >= kNoLimit) return;
+  made.time_limit = std::chrono::seconds(std::max<int64_t>(1, static_cast<int64_t>(seconds)));
+  made.ends_at = time_since_1970() + made.time_limit;
+}
+
+}  // namespace
+
+PbsJob parse_pbs_job(const std::string& output) {
+  PbsJob job;
+  for (const auto line : absl::StrSplit(output, '\n')) {
+    // A tab begins the rest of a long value, which may be any text of the user's.
+    if (!absl::StartsWith(line, "    ")) continue;
+    const std::pair<std::string, std::string> field =
+        absl::StrSplit(absl::StripAsciiWhitespace(line), absl::MaxSplits(" = ", 1));
+    const auto& [name, value] = field;
+    if (name == "tolerate_node_failures") job.outlives_nodes = value == "all";
+    if (std::tm time{};
+        name == "stime" && strptime(value.c_str(), "%a %b %d %T %Y", &time) != nullptr) {
+      time.tm_isdst = -1;
+      job.began = std::chrono::seconds(std::mktime(&time));
+    }
+    if (name != "Resource_List.walltime") continue;
+    int64_t seconds = 0;
+    for (const auto part : absl::StrSplit(value, ':')) {
+      uint32_t count = 0;
+      if (!absl::SimpleAtoi(part, &count)) {
+        throw std::invalid_argument(
+            fmt::format("qstat gives the walltime {:?}; give --time-limit", value));
+      }
+      seconds = 60 * seconds + count;
+    }
+    job.time_limit = std::chrono::seconds(seconds);
+  }
+  return job;
+}
+
+HostOrders read_host_options(const HostOptions& options, const Orders& orders) {
+  const Preset preset = preset_of(options.via);
+  HostOrders made{
+      .hosts = hosts_with_tasks(options),
+      .remote =
+          pattern_of("--remote", options.remote.empty() ? preset.remote : options.remote, "{host}"),
+      .mpi = pattern_of("--mpi", options.mpi.empty() ? preset.mpi : options.mpi, "{hosts}"),
+      .probe = split_words(preset.probe),
+      .resubmit = split_words(options.resubmit),
+      .routes_mpi = options.mpi.empty() && options.via != "flux",
+      .ends_with_first_host = preset.ends_with_first_host};
+  if (made.probe.empty()) made.probe = fill_in(made.remote, {}, {"true"});
+  if (options.time_limit > core::Duration{}) {
+    made.time_limit = options.time_limit;
+    made.ends_at = time_since_1970() + options.time_limit;
+  } else if (options.via == "pbs") {
+    ask_pbs(orders, made);
+  } else if (options.via == "flux") {
+    ask_flux(orders, made);
+  }
+  return made;
+}
+
+}  // namespace holdfast::tools
