@@ -62,6 +62,20 @@ Three faults were also put into a throw-away build.
 
 One older check had to change. `refusals` assumed that no value is put twice, and now allows a refused value once a repeat has begun that was not refused.
 
+### Three checks that had become weaker
+
+A second reader found that the third spare and the processes' own names had cost strictness. The checks are now these.
+
+| Had gone unseen | Now |
+|---|---|
+| A wrong `HOLDFAST_RESTARTS` | Each process records it. A member's must equal its restarts. A rank's must be above 0 after a restart, and 0 or unset before |
+| A spare wasted without a restart | The log of `launch` must name one spare for each lost host and no other, and no process may start on the rest. A spare spent on a host that had only frozen is reported as bug 4680's symptom |
+| `closed`, or a save's `conflict`, in any process that did not finish | Only a victim may get them, and only after it was harmed. When a job is to be killed, its running processes become victims |
+
+`doctored.py` shows that each can fail. Real runs with `HOLDFAST_RESTARTS` forced to 0 failed too, with members and with ranks.
+With seed 4711, two at a time on two cores, 4 of the 7 `launched_*` scenarios kept every promise.
+`launched_flapper`, `launched_pbs_members` and `launched_flux_members` each showed bug 4680, as a restart and a wasted spare, and nothing else.
+
 ## Not checked
 
 Real PBS, Flux or ssh, members of several processes, members that are given up, snapshots of one prefix, more than one machine, and overload.

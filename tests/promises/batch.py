@@ -7,6 +7,7 @@ import importlib
 import io
 import json
 import os
+import re
 import signal
 import sys
 import threading
@@ -22,6 +23,7 @@ from record import NEVER, Call, Process, Record, load_calls
 from resumes import written_keys
 
 HERE = Path(__file__).resolve().parent
+LOGS = "holdfast-*/launch.out"
 
 
 def boot(system: str, hosts: int, folder: Path) -> Any:
@@ -57,6 +59,18 @@ class Start:
     space: str
     pid: int
     seen_at: float
+    # Its HOLDFAST_RESTARTS, whereas `restarts` counts the processes before it.
+    told_restarts: int
+    harmed_at: float = NEVER
+
+    def is_excused(self, calls: list[Call]) -> bool:
+        """Only a victim may be turned away, and only once it has been harmed."""
+        return self.harmed_at < NEVER and not any(
+            call.process == self.facts.name
+            and call.end < self.harmed_at
+            and (call.status == "closed" or (call.op, call.status) == ("save", "conflict"))
+            for call in calls
+        )
 
     def runs(self) -> bool:
         with contextlib.suppress(OSError):
@@ -77,6 +91,8 @@ class Run:
         self.starts: dict[str, Start] = {}
         self._over = threading.Event()
         (self.folder / "restored.json").write_text(json.dumps(restored))
+        self.hosts = list(site.daemons)
+        self._old_lines = set(site.read(LOGS).splitlines())
         self.began = time.monotonic()
         program = f"$PYTHON {HERE / 'launched.py'} {self.folder}"
         site.submit(
@@ -111,6 +127,11 @@ class Run:
     def latest(self, number: int) -> Start:
         starts = (start for start in self.starts.values() if start.number == number)
         return max(starts, key=lambda start: start.restarts)
+
+    def moves(self) -> list[tuple[str, str]]:
+        """Each host that `launch` says it has replaced, with the spare that it took."""
+        lines = (line for line in self.site.read(LOGS).splitlines() if line not in self._old_lines)
+        return re.findall(r"node (\S+) is lost; restarting .* on (\S+)", "\n".join(lines))
 
     def await_stage(self, stage: str, count: int) -> None:
         def is_reached() -> bool:
@@ -178,7 +199,7 @@ class Run:
             facts.exit_code = 0
             if not (self.folder / f"{facts.name}.done").exists():
                 facts.killed_at, facts.exit_code = start.seen_at, -signal.SIGKILL
-                facts.left_behind = True
+                facts.left_behind = start.is_excused(calls)
             if self.has_members:
                 name = f"{self.folder.name}{start.number}-{start.restarts + 1}"
                 facts.replaced_at = resumed.get(name, NEVER)

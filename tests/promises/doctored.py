@@ -3,14 +3,21 @@
 from __future__ import annotations
 
 import itertools
+import json
 import random
+import tempfile
 import unittest
 from collections.abc import Callable, Sequence
+from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import checks
+from batch import Run, Start
 from linear import Search, State, Step
 from record import MIB, NEVER, Call, Process, Record
+from scenarios.launchers import ONLY_FROZEN, WORKERS, Campaign
+from trial import Trial
 from values import make_value, name_of, name_of_part
 
 
@@ -277,6 +284,58 @@ class DoctoredRecords(unittest.TestCase):
             verdicts.append(by_every_order(steps))
             self.assertEqual(Search(steps).run(), verdicts[-1], steps)
         self.assertGreater(min(verdicts.count(True), verdicts.count(False)), 400)
+
+
+class DoctoredLaunches(unittest.TestCase):
+    """The host n5 was lost, and its process has started again on n6."""
+
+    def breaches(
+        self, has_members: bool = True, told: int = 1, log: str = "n5 n6", host: str = "n6"
+    ) -> list[str]:
+        run = Run.__new__(Run)
+        run.has_members, run.hosts, run._old_lines = has_members, [f"n{n}" for n in range(9)], set()
+        rows = [(number, 0, f"n{number}", 0) for number in range(WORKERS)] + [(5, 1, host, told)]
+        run.starts = {
+            f"a{n}-{count}": Start(Process(f"a{n}-{count}", n), n, count, where, "", 0, 0, value)
+            for n, count, where, value in rows
+        }
+        line = "node {} is lost; restarting member 5 on {}\n"
+        text = "".join(line.format(*move.split()) for move in log.split(",") if move)
+        with tempfile.TemporaryDirectory() as name:
+            run.site = SimpleNamespace(folder=Path(name), read=lambda _: text)
+            campaign = Campaign(Trial(Path(name), ""), run.site, 1)
+            campaign.runs, campaign.lost, campaign.frozen = [run], ["n5"], {"n3": 0}
+            campaign.restarts[5] = 1
+            members = [{"restarts": count} for count in campaign.restarts]
+            (directory := Path(name, "holdfast-check")).mkdir()
+            (directory / "members.json").write_text(json.dumps({"members": members}))
+            campaign.check_restarts()
+            campaign.check_spares()
+        return campaign.trial.breaches
+
+    def test_a_member_is_told_its_restarts_and_a_rank_that_it_has_some(self) -> None:
+        for has_members, right in ((True, [1]), (False, [1, 2])):
+            accepted = [told for told in range(-1, 3) if not self.breaches(has_members, told)]
+            self.assertEqual(accepted, right)
+
+    def test_a_spare_that_is_wasted_without_a_restart_is_seen(self) -> None:
+        for doctored, found in (
+            (dict(log="n5 n7,n7 n6"), "the spare n6 was wasted in place of n7"),
+            (dict(log="n5 n6,n2 n7"), "the spare n7 was wasted in place of n2"),
+            (dict(log="n5 n6,n3 n7"), "the spare n7 was wasted in place of n3" + ONLY_FROZEN),
+            (dict(host="n7"), "the spares ['n7'] are in use, and replace no lost host"),
+            (dict(log="", host="n5"), "launch names no spare for the lost hosts ['n5']"),
+        ):
+            self.assertEqual(self.breaches(**doctored), [found])
+
+    def test_only_a_victim_may_be_turned_away(self) -> None:
+        for op, status in (("get", "closed"), ("save", "conflict")):
+            for harmed_at, is_excused in ((NEVER, False), (3, False), (1, True)):
+                start = Start(Process("a", 0), 0, 0, "n0", "", 0, 0, 0, harmed_at)
+                calls = [Call(op, "k", 2, 2.5, status, "a")]
+                start.facts.left_behind = start.is_excused(calls)
+                record = Record(calls, [start.facts], must_recover=False)
+                self.assertEqual("explicit" not in failed_checks(record), is_excused)
 
 
 if __name__ == "__main__":

@@ -32,6 +32,7 @@ def main(folder: Path) -> None:
             break
     facts = {"number": number, "restarts": restarts, "host": os.uname().nodename}
     facts |= {"space": os.readlink("/proc/self/ns/pid"), "pid": os.getpid()}
+    facts["told_restarts"] = int(os.environ.get("HOLDFAST_RESTARTS", -1 if is_member else 0))
     (folder / f"{label}.new").write_text(json.dumps(facts))
     (folder / f"{label}.new").rename(folder / f"{label}.who")
     store = holdfast.attach(timeout=60) if is_member else holdfast.open(timeout=60)

@@ -11,16 +11,18 @@ from collections.abc import Iterator
 from dataclasses import replace
 from typing import Any
 
-from batch import Run, boot
+from batch import Run, Start, boot
 from record import Call
 from resumes import as_save, as_writes, found_by, written_keys
 from trial import Trial, scenario
 
 # One spare more than any scenario needs, so that a run goes on if one is wasted.
+# `check_spares` reports that.
 WORKERS, SPARES = 6, 3
 HUNG_SECONDS = 10
 OPTIONS = f"--spares {SPARES} --lost-after 5"
 MEMBERS = f"--hung-after {HUNG_SECONDS} --members {WORKERS}"
+ONLY_FROZEN = ", on a host that had only frozen"
 
 
 class Campaign:
@@ -30,7 +32,9 @@ class Campaign:
         self.trial, self.site, self.per_host = trial, site, per_host
         self.size = WORKERS * per_host
         self.runs: list[Run] = []
-        self.frozen: set[int] = set()
+        # When each host first froze, and the hosts that have to be replaced.
+        self.frozen: dict[str, float] = {}
+        self.lost: list[str] = []
         self.restarts = [0] * self.size
 
     @property
@@ -44,7 +48,7 @@ class Campaign:
     def submit(self, options: str, limit: int = 0) -> None:
         keys = written_keys(call for run in self.runs for call in run.calls())
         self.runs.append(Run(self.site, options, keys, limit))
-        self.restarts, self.frozen = [0] * self.size, set()
+        self.restarts, self.frozen, self.lost = [0] * self.size, {}, []
         self.run.await_stage("opened", self.size)
         self.run.say("go")
         self.run.await_stage("working", self.size)
@@ -58,13 +62,16 @@ class Campaign:
         victims = [start] if fault in ("kill", "stop", "hang") else mates
         began = time.monotonic()
         if fault == "freeze":
-            self.frozen |= {victim.number for victim in victims}
+            self.frozen.setdefault(start.host, began)
             for seconds in (0.1, 0.4, 1.5):
                 stopped = run.pause(victims, whole_host=True)
                 trial.nap(seconds / 2, seconds)
                 run.resume(victims, stopped)
                 trial.nap(0.5)
             return
+        _harm(victims, began)
+        if fault in ("power", "cut", "sleep"):
+            self.lost.append(start.host)
         if fault == "kill":
             os.kill(start.pid, signal.SIGKILL)
         elif fault == "stop":
@@ -95,18 +102,45 @@ class Campaign:
         """Those that were hurt have restarted once each time, and no others."""
         run, found = self.run, [self.run.latest(number).restarts for number in range(self.size)]
         for number in (n for n in range(self.size) if found[n] != self.restarts[n]):
-            is_needless = number in self.frozen and found[number] > self.restarts[number]
+            hosts = {start.host for start in run.starts.values() if start.number == number}
+            is_needless = found[number] > self.restarts[number] and bool(hosts & self.frozen.keys())
             self.trial.breaches.append(
                 f"{number} has restarted {found[number]} times, not {self.restarts[number]}"
-                + ", on a host that had only frozen" * is_needless
+                + ONLY_FROZEN * is_needless
+            )
+        for start in run.starts.values():
+            value, count = start.told_restarts, start.restarts
+            self.trial.demand(
+                value == count if run.has_members or not count else value > 0,
+                f"{start.facts.name} has HOLDFAST_RESTARTS={value} after {count} restarts",
             )
         if run.has_members:
             newest = max(self.site.folder.glob("holdfast-*/members.json"), key=os.path.getmtime)
             told = [member["restarts"] for member in json.loads(newest.read_text())["members"]]
             self.trial.demand(told == found, f"members.json has {told} for the restarts {found}")
 
+    def check_spares(self) -> None:
+        """Each lost host has cost one spare, and the other spares are unused."""
+        run, moves, due = self.run, self.run.moves(), list(self.lost)
+        for host, spare in moves:
+            if host in due:
+                due.remove(host)
+                continue
+            is_frozen = host in self.frozen and host not in self.lost
+            self.trial.breaches.append(
+                f"the spare {spare} was wasted in place of {host}" + ONLY_FROZEN * is_frozen
+            )
+            if is_frozen:
+                _harm([s for s in run.starts.values() if s.host == host], self.frozen[host])
+        self.trial.demand(not due, f"launch names no spare for the lost hosts {due}")
+        unused = set(run.hosts[WORKERS:]) - {spare for _, spare in moves}
+        busy = sorted(unused & {start.host for start in run.starts.values()})
+        self.trial.demand(not busy, f"the spares {busy} are in use, and replace no lost host")
+
     def doom(self) -> None:
         self.check_restarts()
+        self.check_spares()
+        _harm([self.run.latest(number) for number in range(self.size)], time.monotonic())
         self.run.record.must_recover = False
 
     def resume(self, options: str, since: float | None) -> None:
@@ -136,6 +170,12 @@ class Campaign:
         else:
             text = "all ranks have ended, with exit code 0"
             run.until(text, lambda: text in self.site.read("holdfast-check/launch.out"))
+        self.check_spares()
+
+
+def _harm(victims: list[Start], moment: float) -> None:
+    for victim in victims:
+        victim.harmed_at = min(victim.harmed_at, moment)
 
 
 @contextlib.contextmanager
@@ -168,6 +208,8 @@ def launched_ssh_members(trial: Trial) -> None:
             campaign.strike(fault)
         run, began = campaign.run, time.monotonic()
         first = run.latest(0)
+        _harm([first], began)
+        campaign.lost.append(first.host)
         campaign.site.power_off(first.host)
         run.demand_recovery(began)
         run.await_restart(first)
@@ -252,11 +294,11 @@ def launched_flapper(trial: Trial) -> None:
     with _campaign(trial, "ssh") as campaign:
         campaign.submit(f"{OPTIONS} {MEMBERS}")
         run, start = campaign.run, campaign.run.latest(trial.dice.randrange(2, WORKERS))
+        campaign.frozen[start.host] = time.monotonic()
         for _ in range(2):
             stopped = run.pause([start], whole_host=True)
             trial.nap(1)
             run.resume([start], stopped)
             trial.nap(1)
-        campaign.frozen.add(start.number)
         trial.nap(12)
         campaign.end()
