@@ -5,7 +5,8 @@ namespace {
 
 // A safe stripe does without the keepers that have been silent for so long.
 constexpr Duration kAwaitSilentKeeper = kHoldUp / 4;
-// It waits so long for those that are slow, or two slow links would make every put of a crew late.
+// One that keeps the odds of loss waits so long for those that are slow, or two slow links would
+// make every put of a crew late.
 constexpr Duration kAwaitSlowKeepers = kHoldUp;
 // It waits only a moment for the last keeper, which may still get its fragment afterwards.
 constexpr Duration kAwaitLastKeeper = 2 * kLeastQueueDelay;
@@ -194,17 +195,26 @@ Time Scatter::judge() {
       return context.now < silent_at;
     });
   };
-  if (!is_safe(*context.view, head, head.sure)) {
+  // While any bytes get through, the silent keepers' pieces may only be queued behind them.
+  const auto kept_or_expected = [&] {
     const Duration patience = kHoldUp + context.slack() +
                               slack_for(kWakeUpsOfKeeper, context.lateness.shortage(context.now));
-    // While any bytes get through, the silent keepers' pieces may only be queued behind them.
-    if (!is_safe(*context.view, head, kept_or_heard_within(patience, pace_.last()))) {
+    return kept_or_heard_within(patience, pace_.last());
+  };
+  if (!is_safe(*context.view, head, head.sure)) {
+    if (!is_safe(*context.view, head, kept_or_expected())) {
       context.count("scatter_failed");
       end(ScatterResult::kFailed);
     }
     return std::min(next, report_stall());
   }
   safe_since_ = std::min(safe_since_, context.now);
+  // A keeper that is left out may never get its fragment, and 5% of a large job are many nodes.
+  const uint32_t kept = rows_that_count(*context.view, head, head.sure).size();
+  if (!keeps_the_odds(context.layout(), kept, kept - head.data_rows) &&
+      kept_or_expected() != head.sure) {
+    return next;
+  }
   // A store that left out its fullest keeper would grow past what its snapshot can be restored to.
   const bool lacks_one =
       head.sure.size() + 1 == head.rows.size() && (seem_full_.bits & ~head.sure.bits) == 0;

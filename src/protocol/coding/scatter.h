@@ -14,7 +14,8 @@ namespace holdfast::core {
 // the primary or at the write's origin.
 //
 // It ends once the stripe is safe and no keeper is worth waiting for, or when it cannot be made
-// safe. Timers decide only which of those it is.
+// safe. Timers decide only which of those it is. Until the stripe keeps the odds of loss, every
+// keeper that answers is worth waiting for.
 class Scatter {
  public:
   struct Task {

@@ -37,7 +37,7 @@ class Rewrites {
   enum class Urgency : uint8_t {
     kAwaited,
     kCritical,    // Two more crashes could lose it, or it is unsafe without a leaving keeper.
-    kUnsafe,      // Even if the keepers that have lately fallen silent return.
+    kUnsafe,      // Even if the keepers that have lately fallen silent return. Or stored thin.
     kInDoubt,     // It is one of those two, unless they return.
     kImprovable,  // It is safe, but thin. Or it is whole and could be coded.
     kNarrow,      // More keepers could share it, or it could take less of each.

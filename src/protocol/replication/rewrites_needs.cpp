@@ -177,7 +177,11 @@ std::optional<Rewrites::Urgency> Rewrites::gain_from(const CodeChoice& choice, c
                                                      RowSet rows) {
   const uint32_t keepers = rows.size();
   if (head.data_rows + choice.code.parity > keepers && is_thin(head, rows)) {
-    return Urgency::kImprovable;
+    // One that its put left outside the odds must not wait for the job to be idle.
+    const uint32_t stored = RowSet{rows.bits | stripes_.confirmed(head).bits}.size();
+    return keeps_the_odds(services_.context.layout(), stored, stored - head.data_rows)
+               ? Urgency::kImprovable
+               : Urgency::kUnsafe;
   }
   if (choice.keepers.size() >= keepers + kMissingKeepersWorthARewrite &&
       head.data_rows + choice.code.parity > keepers) {
