@@ -78,6 +78,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [bad-paths](bad-paths.md) | Cut links, half-broken nodes, and return on proof | [slow-nodes](slow-nodes.md): rates |
 | [slow-nodes](slow-nodes.md) | Telling a slow node from a busy one | [starved-machines](starved-machines.md): processors |
 | [starved-machines](starved-machines.md) | Telling a machine that other programs starve from one that the job fills | |
+| [thin-stripes](thin-stripes.md) | Why the whole job lost six blocks, and how long a put waits for slow keepers | |
 | [stolen-time](stolen-time.md) | A virtual machine that its host starves: callers code, and suspending it failed | |
 | [lossy-nodes](lossy-nodes.md) | Finding nodes that lose packets, on crowded cores too | |
 | [flat-overload](flat-overload.md) | Overload on links of few packets, and the last figures for bursts, slow nodes and overload | |

@@ -327,3 +327,74 @@ But nobody has seen this round's code at full size, and speed work is to be chos
 3. Where does the time go with two hops, 25 fragments and 500 unequal machines?
 
 Nothing under 2,000 cores has the memory. I expect promises 4 and 5 to break. The load is not lowered.
+
+## The table of the whole job
+
+**It held 4 TB and served 764,000 calls a second, and it failed.** No answer was wrong. But promises 4 and 5 broke by far, and **six blocks were lost** when 5% of the nodes were killed; [the cause](thin-stripes.md) has been fixed since.
+
+500 machines of 4 cores ran 16,000 ranks, once, with the profile-guided build of b912e435 less three small commits (1d3f0227, f4a178b0 and notes). Benches were on, and `HOLDFAST_MEMORY` was 716 MiB. The 16 machines of one chassis dropped their own packets, within 0.9 s of the plan.
+
+```sh
+holdfast chaos --tidewater --nodes 2000 --ranks-per-node 8 --nodes-per-domain 64 --blocks 3200GB --fill-to 4010GB \
+  --outside-fault partition:domain=2@45+45 --nodes-here 4 --first-node $((4 * M)) --out records/$M
+```
+
+With plain TCP to 30 others, the median machine sent 430 MB/s, the tenth percentile 254 and the weakest 75. The limit is a stage's bytes, times 25/16 for puts, at the median rate, and in brackets at the weakest.
+Shares are of all cores until 90% of the machines had finished. No core waited for a disk.
+
+| Stage | GB | Limit, s | Half | 90% | Last | Half over the limit | User | Kernel | Stolen | Idle | Callers' time in failed tries | Stolen from the last tenth |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Open | | 0.1 | 29 | 30 | 33 | | 8% | 7% | 2% | 84% | | 3% |
+| Store | 3,204 | 23 (133) | 190 | 227 | 250 | 8 | 16% | 40% | 8% | 36% | 53% | 8% |
+| First burst | 439 | 3.2 (18) | 53 | 66 | 149 | 17 | 25% | 47% | 9% | 19% | 73% | 18% |
+| Burst beside repair | 415 | 3.0 (17) | 55 | 64 | Unfinished | 18 | 26% | 47% | 10% | 16% | 75% | 21% |
+| Fill | 810 | 5.9 (34) | 49 | 59 | 94 | 8 | 22% | 49% | 10% | 19% | 45% | 21% |
+| Audit | 5,004 | 23 (133) | 182 | 195 | 260 | 8 | 21% | 46% | 9% | 24% | 12% | 22% |
+
+`open` waited for the machines' commands, which began up to half a minute apart. `close` took 6.9 s after the last audit.
+Small calls had a median of 33 ms when calm, against a limit of about 10, and a slowest 1% of 390 ms. Over the whole load that was 889 ms.
+
+| | The last run of this size | This run | Aim |
+|---|---|---|---|
+| Data audited; calls a second | 0.8 TB; 498,000 | 4.006 TB; 764,000 | 4 TB; 750,000 |
+| Keys audited | All | **42,350,953 of 42,355,932** | All |
+| Promises kept | 3 | **3** | 5 |
+| Longest stall: small call; block | 6.7 s; 33 s | **28 s; 91 s**, and one put waited 222 s in storing | 1 s; 15 s |
+| Slowest call | 2.96 s | **8.9 s**, or 5.7 s less its wait for a processor | 2 s |
+| Small calls unserved | 0.05% | **0.84%** | 0.1% |
+| Ranks suspended that no fault struck | 451 | **758** | 0 |
+| Bytes that learners received, over those lost | 6.6 | 1.0 by the end of the load, with 2,182 ranges still short | |
+
+The loads differ: this one had four times the data, half as many calls again, and bursts eight times as large. Repair's bytes on the network were not measured.
+Eleven ranks ended with an error, as their `close` gave up after waiting 120 s for the others' audits.
+
+| Event | Longest stall of a small call, s | Of a block |
+|---|---|---|
+| Before any fault | 2.7 | 3.2 |
+| First burst | 19 | 31 |
+| The chassis is silent; returns | 14; 4.8 | 63; 62 |
+| A pause; a slow node | 10; 9.5 | 85; 91 |
+| Two holders are killed; restart | 4.5; 16 | 4.5; 16 |
+| 5% are killed; a burst; they restart | 5.2; 7.3; 28 | 5.2; 11; 64 |
+
+### Why the last were last
+
+- **Storing: waiting for one slow machine.** 19 of the 20 longest puts had their primary on it. It lost 55 to 62% of its time, and was the one that sent 75 MB/s. After 180 s nearly all blocks were stored, and machine 0 was three quarters idle. Leaving the coding to callers did not end that queue.
+- **First burst: a fault.** It had not ended when the chassis was cut off. Blocks then waited through the pause and the slow node, which are probably not the cause.
+- **The other stages: slower machines,** which lost twice the median's time and did 0.8 to 0.9 of the work.
+- **Late calls** belong to a few machines. The 1,000 latest, all over 3.4 s, were made on 14 machines, and 864 of them while over half of the time was stolen. Of 738 ranks that were suspended away from the script's faults, 518 were on machines that were losing over 45%.
+
+### What stands in the way
+
+1. **The machines are busy.** In the bursts 72% of the cores work, two thirds of that in the kernel and the tunnel, and 10% is stolen. The calm load alone takes 61%. So a burst has about a core a machine left, and takes 17 times its limit. Twice the limit needs far fewer packets for each block and each call, not tuning.
+2. **A weak machine keeps its share of the primaries.** [Suspending it](stolen-time.md) did harm. There is no way yet to move only its primaries, or to let a deputy serve blocks. That is the change to try next.
+3. A host that takes 70% of a machine breaks promise 4 there, whatever the store does with its deadlines.
+
+So uploads and lines did end the collapse: 3.2 TB were stored unpaced. The run took 728 core-hours, of which 176 went to starting the machines.
+
+## The question after the whole job
+
+The whole job [lost six blocks](thin-stripes.md), and a put now waits for more of its slow keepers. What does that cost where machines are weak at random, and do the blocks then have their fragments?
+The simulator has misjudged such machines twice. So both builds store 204 GB on one set of 32 machines, and the new one goes on through the script.
+
+That run failed too, on machines that were not much worse than those on which 40235624 passed. So: is it the code or the machines? That build runs next, on the same ones.

@@ -1122,3 +1122,4 @@ Numbers are not consecutive. All testers were models.
 | [4610](4610-late-put-changes-a-repeats-bytes.md) | 1 | A put whose ticket was forgotten replaced the result that its repeat had stored |
 | [4620](4620-chain-keeps-to-its-detour.md) | 2 | Large puts failed for good if a cut between two followers had a detour already |
 | [4640](4640-guest-stays-with-gateway-that-misses-nobody.md) | 2 | A guest stays for good with a cut-off gateway that misses no heartbeat |
+| [4800](4800-put-leaves-block-outside-the-odds.md) | 1 | Six acknowledged blocks were lost when 5% of 2,000 nodes were killed |

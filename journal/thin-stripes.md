@@ -1,0 +1,51 @@
+# Blocks that were stored thin
+
+## The problem
+
+In [the whole job](where-the-time-goes.md#the-table-of-the-whole-job), `status` reported 6 of 2,002,527 blocks as lost after 100 of 2,000 nodes had been killed at once.
+Promise 1 does not cover that many nodes. But promise 5 does, and `plan` gave odds of 1 in 8,100.
+
+Those odds are for 16+9 with at most one keeper missing. A put, though, was acknowledged once 18 of its 25 fragments were stored and 0.4 s had passed, which is all that promise 1 needs.
+The keepers that it left out had 2 s more. A block that then still lacked too many was "thin", and its rewrite took its turn in the background budget. In a job that always has a queue, a range has that turn for one second in 128.
+
+## The evidence
+
+The heads of the six blocks were not read, as no command shows a head. So the cause is inferred, from this:
+
+| Sign | Figure |
+|---|---|
+| Codings that left a keeper out | 1,936,133 of 2,349,092 |
+| Transfers that were given up | 767,779, against 5,252,512 fragments confirmed late |
+| Fragments that keepers disowned, which they are asked to do only for a block that seems lost | 30, so five for each lost block |
+| `status` after storing, before any fault, with 170 ranks suspended | 17 blocks unsafe, and a chance of loss of "at most 100%" |
+| Simulated: 200 nodes, five slow keepers, then three kills | The put is acknowledged with 15 of 20 fragments, and the block is lost |
+| 1,024 real ranks after storing, with no fault and no rank down | `status` gives a chance of loss of **29%** |
+
+So `status` had the right figure all along, and no run looked at it. The audit does not call such a block lost either: the rank that meets it gives up, and the report counts keys that were not audited.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Wait for all keepers | Not built. One slow link would again make every put of a crew late |
+| Fail a put that cannot keep the odds | Not built. Three silent keepers of 25 would send their crew's blocks to whole copies, in the middle of an overload |
+| Give stragglers longer than 2 s | Not built. The coder would hold their fragments for longer, and the block would still be acknowledged thin |
+| **Wait for every keeper that answers, until the block keeps the odds** | Built. It is the patience that an unsafe stripe has, and `keeps_the_odds` is repair's own test. By itself it mends the first test |
+| **Rewrite a block that never had enough as if it were unsafe** | Built. It mends the second test, in which the keepers are silent. Blocks that deaths have thinned keep their low priority, or 5% dead would hurry an eighth of all blocks |
+
+In a job of up to 40 nodes, 5% are two nodes at most, so nothing changes.
+
+## What it costs
+
+Both builds stored 204 GB on the same 32 machines, once each, with about 9% of the time stolen.
+
+| | Before | After |
+|---|---|---|
+| Seconds until the last machine had stored its part | 107 | 97 |
+| Chance that 5% dead lose something, by `status` just afterwards | 29% | 0.083% |
+
+No machine lost over 34%. Where three keepers of a crew are far weaker, its puts now go at the pace of the best of those. That was not measured.
+
+## Wrong guess
+
+Three rounds took "safe" to mean promise 1, and the odds to be a matter for repair. On one machine a keeper is seldom late by 2 s, so no stripe stayed thin.
