@@ -36,6 +36,16 @@ TEST(Report, ComparesTheStormWithTheCalm) {
   EXPECT_EQ(report.healthy_suspensions, 1);
 }
 
+TEST(Report, ManyFindingsOfOneFlawHideNoOther) {
+  Timeline timeline = clean_run();
+  Findings others;
+  for (int count = 0; count < 1000; ++count) timeline.findings.add({Flaw::kUnusable, "slow", ""});
+  others.add({Flaw::kLost, "gone", ""});
+  timeline.findings.merge(others);
+  EXPECT_LT(timeline.findings.violations.size(), 100);
+  EXPECT_FALSE(Report({}, timeline).verdict.kept(1));
+}
+
 TEST(Report, AnAcceptanceRunFailsOnAnyOneCriterion) {
   Timeline clean = clean_run();
   clean.plan = to_json_text(

@@ -6,7 +6,7 @@
 namespace holdfast::harness {
 namespace {
 
-constexpr size_t kMostViolations = 20;
+constexpr int kMostViolationsOfFlaw = 20;  // So that many late calls hide no loss.
 constexpr size_t kMostLateCalls = 1000;
 constexpr size_t kMostLongPuts = 20;
 
@@ -40,7 +40,9 @@ void Tick::merge(const Tick& other) {
 }
 
 void Findings::add(Violation violation) {
-  if (violations.size() < kMostViolations) violations.push_back(std::move(violation));
+  if (std::ranges::count(violations, violation.flaw, &Violation::flaw) < kMostViolationsOfFlaw) {
+    violations.push_back(std::move(violation));
+  }
 }
 
 void Findings::merge(const Findings& other) {
