@@ -21,7 +21,10 @@ The heads of the six blocks were not read, as no command shows a head. So the ca
 | Simulated: 200 nodes, five slow keepers, then three kills | The put is acknowledged with 15 of 20 fragments, and the block is lost |
 | 1,024 real ranks after storing, with no fault and no rank down | `status` gives a chance of loss of **29%** |
 
-So `status` had the right figure all along, and no run looked at it. The audit does not call such a block lost either: the rank that meets it gives up, and the report counts keys that were not audited.
+A model that read the records added this: all six were written in the first burst, whose keys were a sixth of all. It found no way in which a needed fragment is dropped.
+It also found the counters weak as evidence, as a calm simulation leaves a keeper out of half of all codings.
+
+So `status` had the right figure all along, and no run looked at it. The audit met the six blocks too, but the report [had no room for them](bugs/4801-late-calls-hide-a-loss-in-the-verdict.md), and first said that promise 1 was kept.
 
 ## Options
 
@@ -46,6 +49,12 @@ Both builds stored 204 GB on the same 32 machines, once each, with about 9% of t
 
 No machine lost over 34%. Where three keepers of a crew are far weaker, its puts now go at the pace of the best of those. That was not measured.
 
-## Wrong guess
+On 64 real nodes with a slow one, a pause and 5% killed, the stall was 2.8 s against 0.9, in one run each. One simulated burst of seven took 13.1 s against 10.2, and the others were alike.
+
+[Bug 4800](bugs/4800-put-leaves-block-outside-the-odds.md) stays open for keepers that are silent during the put.
+
+## Wrong guesses
+
+My first form rewrote such a block exactly as an unsafe one. That rewrite leaves full keepers out, so beside them it came round again every 20 s. It now fails instead, as other optional rewrites do.
 
 Three rounds took "safe" to mean promise 1, and the odds to be a matter for repair. On one machine a keeper is seldom late by 2 s, so no stripe stayed thin.

@@ -330,9 +330,9 @@ Nothing under 2,000 cores has the memory. I expect promises 4 and 5 to break. Th
 
 ## The table of the whole job
 
-**It held 4 TB and served 764,000 calls a second, and it failed.** No answer was wrong. But promises 4 and 5 broke by far, and **six blocks were lost** when 5% of the nodes were killed; [the cause](thin-stripes.md) has been fixed since.
+**It held 4 TB and served 764,000 calls a second, and it failed.** No answer was wrong. But promises 4 and 5 broke by far, and **six blocks were lost** when 5% of the nodes were killed; [the cause](thin-stripes.md) has been fixed in part since.
 
-500 machines of 4 cores ran 16,000 ranks, once, with the profile-guided build of b912e435 less three small commits (1d3f0227, f4a178b0 and notes). Benches were on, and `HOLDFAST_MEMORY` was 716 MiB. The 16 machines of one chassis dropped their own packets, within 0.9 s of the plan.
+500 machines of 4 cores ran 16,000 ranks, once, with the profile-guided build of b912e435 less two small changes (1d3f0227 and f4a178b0). Benches were on, and `HOLDFAST_MEMORY` was 716 MiB. The 16 machines of one chassis dropped their own packets, within 0.9 s of the plan.
 
 ```sh
 holdfast chaos --tidewater --nodes 2000 --ranks-per-node 8 --nodes-per-domain 64 --blocks 3200GB --fill-to 4010GB \
@@ -358,7 +358,7 @@ Small calls had a median of 33 ms when calm, against a limit of about 10, and a 
 |---|---|---|---|
 | Data audited; calls a second | 0.8 TB; 498,000 | 4.006 TB; 764,000 | 4 TB; 750,000 |
 | Keys audited | All | **42,350,953 of 42,355,932** | All |
-| Promises kept | 3 | **3** | 5 |
+| Promises kept | 3 | **2**, as the checker counts any loss against promise 1 | 5 |
 | Longest stall: small call; block | 6.7 s; 33 s | **28 s; 91 s**, and one put waited 222 s in storing | 1 s; 15 s |
 | Slowest call | 2.96 s | **8.9 s**, or 5.7 s less its wait for a processor | 2 s |
 | Small calls unserved | 0.05% | **0.84%** | 0.1% |

@@ -13,6 +13,7 @@ Numbers are not consecutive. All testers were models.
 
 | Bug | Rank | What went wrong |
 |---|---|---|
+| [4800](4800-put-leaves-block-outside-the-odds.md) | 1 | Six acknowledged blocks were lost when 5% of 2,000 nodes were killed |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
@@ -1122,4 +1123,4 @@ Numbers are not consecutive. All testers were models.
 | [4610](4610-late-put-changes-a-repeats-bytes.md) | 1 | A put whose ticket was forgotten replaced the result that its repeat had stored |
 | [4620](4620-chain-keeps-to-its-detour.md) | 2 | Large puts failed for good if a cut between two followers had a detour already |
 | [4640](4640-guest-stays-with-gateway-that-misses-nobody.md) | 2 | A guest stays for good with a cut-off gateway that misses no heartbeat |
-| [4800](4800-put-leaves-block-outside-the-odds.md) | 1 | Six acknowledged blocks were lost when 5% of 2,000 nodes were killed |
+| [4801](4801-late-calls-hide-a-loss-in-the-verdict.md) | 2 | `chaos` and `check` said that promise 1 was kept in a run that had lost blocks |

@@ -70,6 +70,16 @@ TEST_F(ThinStripe, IsNotAcknowledgedWhileItsSlowKeepersAnswer) {
   EXPECT_TRUE(job.reads(job.primary(), block));
 }
 
+TEST_F(ThinStripe, OfSilentKeepersOutlivesDeathsJustAfterTheirReturn) {
+  job.faults.apply(FaultKind::kPause, absent, 4s);
+  put_until_stored();
+  job.pass(8s);
+  job.faults.apply(FaultKind::kKill, victims, 1h);
+  job.pass(5s);
+  ASSERT_FALSE(job.reads(job.primary(), block)) << "If bug 4800 is fixed, expect the block.";
+  GTEST_SKIP() << "Expected to fail: bug 4800.";
+}
+
 TEST_F(ThinStripe, OfSilentKeepersIsRewrittenThoughTheJobIsBusy) {
   job.faults.apply(FaultKind::kPause, absent, 4s);
   put_until_stored();

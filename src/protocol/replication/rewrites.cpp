@@ -23,7 +23,7 @@ Time Rewrites::ready_at(Urgency urgency) const {
   const Time paced = std::max({paused_until_, rests_until_, services_.repair.rewrite_rate.free_at(),
                                services_.repair.rate.free_at() + kSetbackPause});
   using enum BackgroundBudget::Work;
-  return std::max(paced, urgency == Urgency::kUnsafe
+  return std::max(paced, urgency <= Urgency::kStoredThin
                              ? services_.context.background_turn_at(unsafe_since_, kBlocksInDanger)
                              : services_.context.background_turn_at(due_since_, kBlocks));
 }
@@ -84,7 +84,8 @@ void Rewrites::write(Job& job, const Value& block) {
   context.stats.repair_bytes_sent += block.size();
   writes_.add({.request = std::move(request),
                .room = std::move(room),
-               .is_optional = job.need.urgency == Urgency::kImprovable ||
+               .is_optional = job.need.urgency == Urgency::kStoredThin ||
+                              job.need.urgency == Urgency::kImprovable ||
                               job.need.urgency == Urgency::kNarrow});
 }
 
@@ -139,7 +140,7 @@ Time Rewrites::tick() {
   }
   if (!takes_writes_) return kNever;
   if (line_.empty() && !job_) due_since_ = context.now;
-  const auto is_unsafe = [](const Need& need) { return need.urgency <= Urgency::kUnsafe; };
+  const auto is_unsafe = [](const Need& need) { return need.urgency <= Urgency::kStoredThin; };
   if ((line_.empty() || !is_unsafe(*line_.begin())) && !(job_ && is_unsafe(job_->need))) {
     unsafe_since_ = context.now;
   }

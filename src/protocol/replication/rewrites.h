@@ -37,8 +37,9 @@ class Rewrites {
   enum class Urgency : uint8_t {
     kAwaited,
     kCritical,    // Two more crashes could lose it, or it is unsafe without a leaving keeper.
-    kUnsafe,      // Even if the keepers that have lately fallen silent return. Or stored thin.
-    kInDoubt,     // It is one of those two, unless they return.
+    kUnsafe,      // Even if the keepers that have lately fallen silent return.
+    kStoredThin,  // It is safe, but never had enough fragments for the odds. Paced like kUnsafe.
+    kInDoubt,     // It is critical or unsafe, unless those keepers return.
     kImprovable,  // It is safe, but thin. Or it is whole and could be coded.
     kNarrow,      // More keepers could share it, or it could take less of each.
     kOutOfReach,  // It can be gathered only if suspended keepers answer.

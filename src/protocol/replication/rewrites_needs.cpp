@@ -181,7 +181,7 @@ std::optional<Rewrites::Urgency> Rewrites::gain_from(const CodeChoice& choice, c
     const uint32_t stored = RowSet{rows.bits | stripes_.confirmed(head).bits}.size();
     return keeps_the_odds(services_.context.layout(), stored, stored - head.data_rows)
                ? Urgency::kImprovable
-               : Urgency::kUnsafe;
+               : Urgency::kStoredThin;
   }
   if (choice.keepers.size() >= keepers + kMissingKeepersWorthARewrite &&
       head.data_rows + choice.code.parity > keepers) {
