@@ -132,6 +132,8 @@ std::optional<Progress> BootstrapMember::await_end() {
   while (!end) {
     std::optional<Progress> answer = register_once();
     if (!answer) {
+      // The parent's hang-up is lost if this rank was cut off when rank 0 began again.
+      if (parent_ && !parent_->has_news() && is_meeting_replaced()) drop_parent();
       if (!parent_ && !heard_from_parent()) return std::nullopt;
     } else if (answer->stage == Progress::Stage::kWaiting) {
       start_.obstacle = answer->reason;
@@ -289,12 +291,20 @@ std::optional<Progress> BootstrapMember::await_parent(Duration longest) {
     take_roster();
     if (!parent_) continue;
     if (auto progress = parent_->take<Progress>()) return progress;
-    if (parent_->has_news()) {
-      parent_.reset();
-      start_.net.listener->set_paused(false);
-    }
+    if (parent_->has_news()) drop_parent();
   }
   return std::nullopt;
+}
+
+void BootstrapMember::drop_parent() {
+  parent_.reset();
+  start_.net.listener->set_paused(false);
+}
+
+bool BootstrapMember::is_meeting_replaced() const {
+  if (start_.rendezvous || start_.config.all_gather) return false;
+  const std::optional<Meeting> found = start_.directory.read_meeting();
+  return found && found->secret != secret();
 }
 
 void BootstrapMember::take_roster() {

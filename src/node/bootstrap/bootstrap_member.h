@@ -44,6 +44,8 @@ class BootstrapMember {
   void keep_estate(std::vector<Registration> estate);
   bool may_replace(const Progress& holder);
   [[nodiscard]] bool heard_from_parent() const;
+  void drop_parent();
+  [[nodiscard]] bool is_meeting_replaced() const;
   std::optional<Progress> await_parent(Duration longest);
   void take_roster();
 
