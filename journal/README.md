@@ -232,6 +232,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [at-size](at-size.md) | The coded job at full size, and a whole weather machine: simulated and computed | |
 | [starved-calls](starved-calls.md) | Why a repeated call starved beside a slow machine | |
 | [measurements](measurements.md) | Two releases on a quiet machine, and the figures that left the manual | |
+| [performance-0.7.0](performance-0.7.0.md) | The full tables of release 0.7.0, beside the release before and the first version | |
+| [last-checks-0.7.0](last-checks-0.7.0.md) | Seeds, two hours of faults and the other checks of release 0.7.0 | |
 | [performance-0.6.0](performance-0.6.0.md) | The full tables of release 0.6.0, beside 0.5.0 and the targets | |
 | [faults](faults-0.4.0.md), [performance](performance-0.4.0.md), [overload](overload-0.4.0.md), [scale](scale-0.4.0.md) | The full tables of release 0.4.0, with their methods | |
 | [peers](peers.md) | Other systems, run or read about | |

@@ -4,6 +4,11 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 
 | Part | Lead |
 |---|---|
+| Repair | Seed 7416053: a range below the floor keeps a place for a silent rank instead of copying to one that is up, so it may refuse writes for the whole repair delay. `Repair::wanted_ranks` probably wants `!awaits_members()` where it has `view.serves` |
+| Blocks | Seed 7406660: `NodeLine::is_too_late` turned a get away after 0.3 s, 6 s after a storm. By reading, a rewrite has no deadline, so keepers that only ever say that they wait hold up their range's other rewrites |
+| `settle` | By reading, it can confirm a block whose keepers have failed since and whose rewrite has failed. The manual does not say so |
+| Start | With rank 0 hung and cut off, no heir took over within 75 s in 1 of 235 runs |
+| Checkpoints | By reading, once a client has forgotten a ticket, it stores its repeats of unstored parts twice for good |
 | Calls | Without memory, the one call that is running the rank may be late. Only read in the code. A thread took all memory for 4 s, 62 times, before and amid batches of 500 to 100,000 calls, and the slowest took 1.86 s |
 | Memory | After a full job shrank and all its ranks restarted, one stayed at 1.34 times its budget while `status` said safe. One try with 6 ranks, of which 3 left, did not repeat it |
 | `launch` | By reading, a `drain` that is killed before its request is decided leaves a note that blocks `--respawn` |

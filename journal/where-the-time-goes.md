@@ -366,6 +366,7 @@ Small calls had a median of 33 ms when calm, against a limit of about 10, and a 
 | Bytes that learners received, over those lost | 6.6 | 1.0 by the end of the load, with 2,182 ranges still short | |
 
 The loads differ: this one had four times the data, half as many calls again, and bursts eight times as large. Repair's bytes on the network were not measured.
+Twelve machines kept no findings beyond their first 20, [all of them losses](bugs/4801-late-calls-hide-a-loss-in-the-verdict.md), so a wrong answer late in their audits could be missing.
 Eleven ranks ended with an error, as their `close` gave up after waiting 120 s for the others' audits.
 
 | Event | Longest stall of a small call, s | Of a block |
@@ -398,3 +399,25 @@ The whole job [lost six blocks](thin-stripes.md), and a put now waits for more o
 The simulator has misjudged such machines twice. So both builds store 204 GB on one set of 32 machines, and the new one goes on through the script.
 
 That run failed too, on machines that were not much worse than those on which 40235624 passed. So: is it the code or the machines? That build runs next, on the same ones.
+
+## The last table
+
+**Mostly the machines: that build failed too.** M has the first form of the fix, and N is 40235624. They ran once each, one after the other.
+
+| Stage, M / N | Half | 90% | Last | User | Kernel | Stolen | Idle | Callers' time in failed tries | Stolen from the last tenth |
+|---|---|---|---|---|---|---|---|---|---|
+| Store | 94 / 117 | 96 / 121 | 97 / 137 | 20 / 17% | 49 / 44% | 9 / 11% | 22 / 28% | 24 / 35% | 15 / 18% |
+| First burst | 25 / 31 | 28 / 48 | 108 / 95 | 25 / 23% | 46 / 41% | 12 / 15% | 17 / 22% | 50 / 59% | 35 / 38% |
+| Burst beside repair | 28 / 22 | 36 / 30 | 55 / Unfinished | 25 / 26% | 45 / 46% | 13 / 11% | 17 / 17% | 52 / 47% | 29 / 26% |
+| Audit | 116 / 101 | 132 / 107 | 144 / 131 | 19 / 21% | 41 / 45% | 13 / 9% | 28 / 25% | 6 / 6% | 35 / 26% |
+
+| | M | N |
+|---|---|---|
+| Longest stall of a small call; of a block | **4.4 s; 45 s** | **9.1 s**; 27 s |
+| Slowest call | **2.04 s** | **2.12 s** |
+| Ranks suspended that no fault struck | **32** | **41** |
+| Small calls unserved, of 15 million | 4,803 | 4,143 |
+| Promises broken | **4, 5** | **4** |
+
+No answer was wrong or lost. So the one pass was owed to its machines. But the old build has never let a block wait for 30 s, and the new ones have in five runs of six. That may be the code, and the wait for slow keepers can only add to it.
+These runs took 48 core-hours.

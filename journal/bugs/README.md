@@ -1124,3 +1124,4 @@ Numbers are not consecutive. All testers were models.
 | [4620](4620-chain-keeps-to-its-detour.md) | 2 | Large puts failed for good if a cut between two followers had a detour already |
 | [4640](4640-guest-stays-with-gateway-that-misses-nobody.md) | 2 | A guest stays for good with a cut-off gateway that misses no heartbeat |
 | [4801](4801-late-calls-hide-a-loss-in-the-verdict.md) | 2 | `chaos` and `check` said that promise 1 was kept in a run that had lost blocks |
+| [4802](4802-member-waits-for-a-parent-that-began-again.md) | 2 | A rank that was cut off while rank 0 began again never registered, and the start timed out |

@@ -1,0 +1,27 @@
+# The last checks of release 0.7.0
+
+## Two hours of faults
+
+`bench/soak.py` ran 1909273c on three cores, with a raised priority, while builds and tests crowded the other 29. **It failed.**
+
+| Check | Result |
+|---|---|
+| Answers, of 2.8 million recorded calls through 120 faults | None wrong or lost, and no healthy rank suspended |
+| The last of 36 snapshots, restored | No difference |
+| Slowest call | **2.67 s**; six were overdue. They were not traced |
+| Memory | **1.12 times**, against a limit of 1.1. It rose from 5,340 MB to 6,070 in rounds 3 to 5, and then stayed between 5,570 and 6,150 |
+| Descriptors; p99 | 1.02 times; 1.18 times |
+
+## Seeds
+
+Ten of 20,000 fresh mixed seeds failed a check, with the first form of the fix of [thin stripes](thin-stripes.md). Models traced six, and found no wrong answer or loss. Five of those were replayed on 1909273c, and fail there too.
+The checks that raise false alarms have not been changed, and the changes proposed here were never compiled.
+
+| Seed | The check says | The trace shows |
+|---|---|---|
+| 7413338 | An unsafe put | A false alarm. The put had ended `Unknown`. A hop passed on a stale copy, so the check took the answer to its settle for an acknowledgement. It should note only commits that their origin sends |
+| 7416053 | A range below the floor changed its list | A false alarm, as only the order changed. But the range waited needlessly: see the [leads](leads.md) |
+| 7419491 | A lost range answered | A false alarm. The primary served the right value from a block that it had gathered, and `lost_blocks` counts only fragments |
+| 7412867 | A rank never left | A false alarm. It is its domain's last rank, and `make_go` addresses a killed process of that rank |
+| 7406660, 7413453 | A get of the audit failed | Flow control turned it away. The second is [bug 3061](bugs/README.md), 7.5 s after the healing |
+| 7400532, 7407757, 7414557, 7418157 | An overload left too many writes `Unknown`, or did not end in time | Not traced. They read like bug 116 |
