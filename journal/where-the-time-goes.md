@@ -366,7 +366,7 @@ Small calls had a median of 33 ms when calm, against a limit of about 10, and a 
 | Bytes that learners received, over those lost | 6.6 | 1.0 by the end of the load, with 2,182 ranges still short | |
 
 The loads differ: this one had four times the data, half as many calls again, and bursts eight times as large. Repair's bytes on the network were not measured.
-Twelve machines kept no findings beyond their first 20, [all of them losses](bugs/4801-late-calls-hide-a-loss-in-the-verdict.md), so a wrong answer late in their audits could be missing.
+Twelve machines kept no findings beyond their first 20, [mostly losses](bugs/4801-late-calls-hide-a-loss-in-the-verdict.md), so a wrong answer late in their audits could be missing.
 Eleven ranks ended with an error, as their `close` gave up after waiting 120 s for the others' audits.
 
 | Event | Longest stall of a small call, s | Of a block |
