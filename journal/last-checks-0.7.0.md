@@ -14,7 +14,7 @@
 
 ## Seeds
 
-Ten of 20,000 fresh mixed seeds failed a check, with the first form of the fix of [thin stripes](thin-stripes.md). Models traced six, and found no wrong answer or loss. Five of those were replayed on 1909273c, and fail there too.
+Ten of 20,000 fresh mixed seeds failed a check, with the first form of the fix of [thin stripes](thin-stripes.md). One more, 7400634, [never ended](leads.md), as on 1909273c. Models traced six of the ten, and found no wrong answer or loss. Five of those were replayed on 1909273c, and fail there too.
 The checks that raise false alarms have not been changed, and the changes proposed here were never compiled.
 
 | Seed | The check says | The trace shows |

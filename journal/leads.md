@@ -4,6 +4,7 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 
 | Part | Lead |
 |---|---|
+| Hedges | Seed 7400634 never ends. A hedged request goes back and forth between two ranks for about 40 hops, and the simulator doubles 30% of messages at each. TCP doubles none, but the request should not return to a rank that it has passed |
 | Repair | Seed 7416053: a range below the floor keeps a place for a silent rank instead of copying to one that is up, so it may refuse writes for the whole repair delay. `Repair::wanted_ranks` probably wants `!awaits_members()` where it has `view.serves` |
 | Blocks | Seed 7406660: `NodeLine::is_too_late` turned a get away after 0.3 s, 6 s after a storm. By reading, a rewrite has no deadline, so keepers that only ever say that they wait hold up their range's other rewrites |
 | `settle` | By reading, it can confirm a block whose keepers have failed since and whose rewrite has failed. The manual does not say so |

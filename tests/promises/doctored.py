@@ -319,13 +319,14 @@ class DoctoredLaunches(unittest.TestCase):
             self.assertEqual(accepted, right)
 
     def test_a_spare_that_is_wasted_without_a_restart_is_seen(self) -> None:
-        for doctored, found in (
+        cases: tuple[tuple[dict[str, Any], str], ...] = (
             (dict(log="n5 n7,n7 n6"), "the spare n6 was wasted in place of n7"),
             (dict(log="n5 n6,n2 n7"), "the spare n7 was wasted in place of n2"),
             (dict(log="n5 n6,n3 n7"), "the spare n7 was wasted in place of n3" + ONLY_FROZEN),
             (dict(host="n7"), "the spares ['n7'] are in use, and replace no lost host"),
             (dict(log="", host="n5"), "launch names no spare for the lost hosts ['n5']"),
-        ):
+        )
+        for doctored, found in cases:
             self.assertEqual(self.breaches(**doctored), [found])
 
     def test_only_a_victim_may_be_turned_away(self) -> None:

@@ -132,8 +132,7 @@ std::optional<Progress> BootstrapMember::await_end() {
   while (!end) {
     std::optional<Progress> answer = register_once();
     if (!answer) {
-      // The parent's hang-up is lost if this rank was cut off when rank 0 began again.
-      if (parent_ && !parent_->has_news() && is_meeting_replaced()) drop_parent();
+      drop_parent_of_replaced_meeting();
       if (!parent_ && !heard_from_parent()) return std::nullopt;
     } else if (answer->stage == Progress::Stage::kWaiting) {
       start_.obstacle = answer->reason;
@@ -301,10 +300,11 @@ void BootstrapMember::drop_parent() {
   start_.net.listener->set_paused(false);
 }
 
-bool BootstrapMember::is_meeting_replaced() const {
-  if (start_.rendezvous || start_.config.all_gather) return false;
+// The parent's hang-up is lost if this rank was cut off when rank 0 began again.
+void BootstrapMember::drop_parent_of_replaced_meeting() {
+  if (!parent_ || parent_->has_news() || start_.rendezvous || start_.config.all_gather) return;
   const std::optional<Meeting> found = start_.directory.read_meeting();
-  return found && found->secret != secret();
+  if (found && found->secret != secret()) drop_parent();
 }
 
 void BootstrapMember::take_roster() {

@@ -45,7 +45,7 @@ class BootstrapMember {
   bool may_replace(const Progress& holder);
   [[nodiscard]] bool heard_from_parent() const;
   void drop_parent();
-  [[nodiscard]] bool is_meeting_replaced() const;
+  void drop_parent_of_replaced_meeting();
   std::optional<Progress> await_parent(Duration longest);
   void take_roster();
 

@@ -90,6 +90,12 @@ void Scatter::note_word(Row& row) {
   row.send_at = context.now + context.backstop();
 }
 
+// A keeper that has been sent nothing yet is not silent, but nor has it shown that it runs.
+void Scatter::excuse(Row& row) {
+  row.quiet_from = parts_.context.now;
+  if (row.was_heard) note_word(row);
+}
+
 void Scatter::on_full(uint32_t row) {
   with_room_.remove(row);
   if (!task_.terms.may_leave_out_full || !is_safe(*parts_.context.view, task_.head, with_room_)) {
@@ -180,11 +186,6 @@ Time Scatter::judge() {
   const Head& head = task_.head;
   const Duration slack = 4 * slowest_word_ + context.lateness.at(context.now);
   Time next = kNever;
-  // A keeper that has been sent nothing yet is not silent, but nor has it shown that it runs.
-  const auto excuse = [&](Row& row) {
-    row.quiet_from = context.now;
-    if (row.was_heard) note_word(row);
-  };
   const auto kept_or_heard_within = [&](Duration patience, Time from = Time::min()) {
     return head.rows_where([&](uint32_t row) {
       if (head.sure.has(row)) return true;

@@ -68,6 +68,7 @@ class Scatter {
   }
   void encode(int64_t& work);
   void note_word(Row& row);
+  void excuse(Row& row);
   void on_full(uint32_t row);
   Time send(uint32_t number);
   Time report_stall() const;
