@@ -25,3 +25,25 @@ The checks that raise false alarms have not been changed, and the changes propos
 | 7412867 | A rank never left | A false alarm. It is its domain's last rank, and `make_go` addresses a killed process of that rank |
 | 7406660, 7413453 | A get of the audit failed | Flow control turned it away. The second is [bug 3061](bugs/README.md), 7.5 s after the healing |
 | 7400532, 7407757, 7414557, 7418157 | An overload left too many writes `Unknown`, or did not end in time | Not traced. They read like bug 116 |
+
+## On the last code
+
+| Check | Result |
+|---|---|
+| [The outside check](mechanisms-checked.md), with a fresh seed | 35 of 36 runs kept every promise, and the other showed only bug 4680. All 175 forgeries were caught |
+| `chaos --tidewater` on 16 nodes of 8, with 12 GB | Passed. The longest stall was 2.3 s, or 0.6 s without blocks |
+| Examples and snapshots of ebc0968, b7aa303, e3f1ec6 and 3d83c52e | The same results. Those of b9d89b05 and 1a94ae0c were not run, for lack of time. The older releases need `libyaml-cpp-dev` to build |
+| A model that was new to the project followed the README, the quick start and the guide | Every command that it ran worked. It used a finished build, and no Slurm. Its six corrections are in |
+
+The first three ran just before a last change for the linters, which moved two conditions into functions.
+
+## Counts
+
+Lines, and constants of the type `Duration`. The aim was fewer of both, and nothing met it.
+
+| | 3d83c52e | 0.7.0 |
+|---|---|---|
+| `flow` and `pacing`, into which other pacing has moved | 2,698; 66 | 4,083; 81 |
+| The detector | 3,902; 47 | 4,169; 48 |
+| `snapshot` and `policy` | 5,212; 21 | 7,209; 19 |
+| The library and the command | 91,240; 404 | 108,967; 442 |
