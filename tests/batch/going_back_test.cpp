@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "command/batch/unsaved_writes.h"
 #include "command/system/files.h"
 #include "fake_script.h"
 
@@ -52,12 +53,11 @@ TEST_F(GoingBack, AnyOtherIsRefusedInEveryLaterLaunchAndRun) {
   }
 }
 
-TEST_F(GoingBack, EitherConsentResumesAndSaysWhatIsMissing) {
+TEST_F(GoingBack, OnlyAPeriodIsConsentAndTheJobSaysWhatIsMissing) {
   save(launch(), false);
   script.requeue();
-  EXPECT_EQ(die_unsaved(script.launch({.command = {"model"}, .stage = "model", .requeues = true})),
-            1);
-  EXPECT_THAT(script.news, Contains(HasSubstr("may be missing")));
+  EXPECT_THAT([&] { script.launch({.command = {"model"}, .stage = "model", .requeues = true}); },
+              refuses(1));
   script.requeue();
   script.exported["HOLDFAST_SNAPSHOT_EVERY"] = "1800";
   EXPECT_EQ(die_unsaved(launch()), 1);
@@ -105,8 +105,10 @@ TEST_F(GoingBack, WrappedRanksThatHaveAllDiedNeedConsentToo) {
     save(ranks, false);
     return script.open(ranks, "", core::DeadJob{}).source();
   };
-  EXPECT_EQ(restart({.command = {"model"}, .respawns = true}), 1);
+  EXPECT_THAT([&] { restart({.command = {"model"}, .respawns = true}); }, refuses(1));
   EXPECT_THAT([&] { restart({{"model"}}); }, refuses(2));
+  script.exported["HOLDFAST_SNAPSHOT_EVERY"] = "1800";
+  EXPECT_EQ(restart({{"model"}}), 3);
 }
 
 TEST_F(GoingBack, ASealedSnapshotLacksTheWritesOfAStoreThatResumedFromIt) {
@@ -195,10 +197,32 @@ TEST_F(GoingBack, AlsoIfItsStoreMadeNoClaimEither) {
   script.exported["HOLDFAST_SNAPSHOT_DIR"] = "";
   die_unsaved(launch());
   script.requeue();
-  script.token.is_of_earlier_run = true;
   remove_all(folder.path() / "meet");
   remove_all(folder.path() / "holdfast-1");
   EXPECT_THAT([&] { launch(); }, refuses("has no snapshot"));
+}
+
+TEST_F(GoingBack, AlsoIfItsSnapshotDirectoryHasGoneToo) {
+  save(launch(), false);
+  script.requeue();
+  for (const char* name : {"meet", "holdfast-1", "saved"}) remove_all(folder.path() / name);
+  EXPECT_THAT([&] { launch(); }, refuses("has no snapshot"));
+}
+
+TEST_F(GoingBack, ATokenMayShowThatNoLaunchHasRun) {
+  script.requeue();
+  script.token.shows_no_earlier_launch = true;
+  EXPECT_EQ(seal(launch("land")), 0);
+  EXPECT_EQ(seal(launch("sea")), 0);
+}
+
+TEST_F(GoingBack, AStoreThatWasSealedInItsRestoreHasLostNothing) {
+  seal(launch());
+  script.requeue();
+  const Variables ranks = launch();
+  note_unwritten(ranks.at(core::kLaunchNotesVariable), script.open(ranks).plan);
+  script.requeue();
+  EXPECT_EQ(seal(launch()), 1);
 }
 
 TEST_F(GoingBack, ARunThatOpenedNoStoreHasLostNothing) {
@@ -261,9 +285,11 @@ TEST_F(Token, RequeueNeedsOneFromTheStart) {
               refuses("HOLDFAST_SUBMISSION"));
 }
 
-TEST_F(Token, AJobWithNoneRunsAllItsStagesIfItHasNoEarlierWork) {
+TEST_F(Token, AJobWithNoneAndNoEarlierWorkRunsAllItsStagesIfItMayGoBack) {
   script.token = {};
   script.requeue();
+  EXPECT_THAT([&] { launch("land"); }, refuses("has no snapshot"));
+  script.exported["HOLDFAST_SNAPSHOT_EVERY"] = "1800";
   EXPECT_EQ(seal(launch("land")), 0);
   EXPECT_EQ(seal(launch("sea")), 0);
 }
@@ -313,6 +339,13 @@ TEST_F(Cron, AnInterruptedRunResumesOnlyFromItsOwnWork) {
   const FakeScript::Store store = script.open(launch());
   EXPECT_EQ(store.source(), 0);
   const uint64_t own = FakeScript::save(store);
+  script.requeue();
+  EXPECT_EQ(seal(launch()), own);
+}
+
+TEST_F(Cron, InterruptedWorkWaitsForTheNextRunThatReachesALaunch) {
+  const uint64_t own = seal(launch());
+  script.requeue();
   script.requeue();
   EXPECT_EQ(seal(launch()), own);
 }

@@ -38,7 +38,7 @@ std::map<std::string, std::string> changes_to_leave_launch(const Environment& en
        {kLaunchSeriesVariable, kLaunchNotesVariable, kLaunchResumeVariable, kUsersRestoreVariable,
         kEarlierLaunchVariable, kLaunchDirVariable, kLaunchTaskVariable, kLaunchHoldVariable,
         kLaunchStageVariable, kLaunchTurnVariable, kResumedDirVariable, kLaunchLifeVariable,
-        kNoGoingBackVariable, kLaunchInboxVariable, kLaunchParentVariable}) {
+        kLaunchInboxVariable, kLaunchParentVariable}) {
     changes[name] = "";
   }
   const std::string resume = environment(kLaunchResumeVariable);

@@ -20,9 +20,6 @@ inline constexpr const char* kLaunchResumeVariable = "HOLDFAST_LAUNCH_RESUME";
 inline constexpr const char* kUsersRestoreVariable = "HOLDFAST_LAUNCH_USERS_RESTORE";
 // Set if that snapshot is of the store in `launch`'s own directory: which directory that was then.
 inline constexpr const char* kResumedDirVariable = "HOLDFAST_LAUNCH_RESUMED_DIR";
-// Set if the user has not agreed that a store whose ranks have all died resumes without its last
-// writes. `launch` restarts some ranks unasked: an ensemble's, and those that move to spares.
-inline constexpr const char* kNoGoingBackVariable = "HOLDFAST_LAUNCH_NO_GOING_BACK";
 // What snapshots record of their owner; see StoreOwner. `run` sets only the second.
 inline constexpr const char* kLaunchStageVariable = "HOLDFAST_LAUNCH_STAGE";
 inline constexpr const char* kLaunchTurnVariable = "HOLDFAST_LAUNCH_TURN";

@@ -1,11 +1,15 @@
 #include "client/policy/outset.h"
 
 #include <fmt/format.h>
+#include <poll.h>
+#include <unistd.h>
 
 #include "client/config/launch_variables.h"
 #include "client/config/store_owner.h"
+#include "client/policy/unsaved_stores.h"
 #include "node/directory/directory.h"
 #include "node/directory/launcher_marks.h"
+#include "node/guest/attach.h"
 #include "snapshot/series.h"
 #include "snapshot/series_entries.h"
 
@@ -127,22 +131,53 @@ std::string resume_or_heir(const RankOptions& options) {
       .value_or(options.launch_resume);
 }
 
-// Whoever restarts all ranks asks for the store's newest snapshot, unless `launch` does so unasked.
-void refuse_to_go_back(const RankOptions& options, const DeadJob& dead, const fs::path& snapshot) {
-  const std::optional<RunningLaunch> launch = LauncherMarks(options.config.dir).running_launch();
-  const bool is_forbidden = !of_own_job(process_environment)(kNoGoingBackVariable).empty() ||
-                            (launch && launch->forbids_going_back && options.owner &&
-                             options.owner->turn == launch->turn);
-  if (!is_forbidden || options.series.every > Duration{}) return;
-  const SnapshotOrigin origin = read_origin(snapshot).value_or(SnapshotOrigin{});
-  if (origin.sealed_in != 0 && origin.lineage.launch == dead.launch) return;
-  LauncherMarks(options.config.dir).mark_lost(dead.launch);
-  throw SnapshotError(fmt::format(
-      "all ranks of the job have died, and {} may lack writes that were acknowledged; submit it "
-      "again, with that snapshot in HOLDFAST_RESTORE if it is wanted. To let a job go back by "
-      "itself, set HOLDFAST_SNAPSHOT_EVERY or give `launch` --respawn",
-      quoted_path(snapshot)));
+// Whether that store is there to say what becomes of its data.
+bool still_answers(const Tenant& tenant, const RankOptions& options) {
+  const std::string directory = where_to_ask(options.series.directory, tenant);
+  return !options.system_job.supersedes(tenant.batch_job) &&
+         !is_same_place(directory, options.config.dir) && job_answers(directory);
 }
+
+// The unsaved stores of the series that have opened. Each puts its record in its claim then.
+std::vector<Tenant> tenants_with_writes(const fs::path& series) {
+  std::vector<Tenant> tenants = unsaved_tenants(series);
+  std::erase_if(tenants, [&](const Tenant& tenant) {
+    try {
+      const std::optional<JobRecord> claimed = Directory(series / tenant.claim).read_job();
+      if (!claimed) return true;
+      const std::optional<JobRecord> own = Directory(tenant.directory).read_job();
+      return own && own->secret == claimed->secret && own->has_failed_to_restore();
+    } catch (const StartError&) {
+      return false;
+    }
+  });
+  return tenants;
+}
+
+// A periodic snapshot has no other use, so whoever asks for those has agreed to go back to one.
+bool may_go_back(const RankOptions& options) { return options.series.every > Duration{}; }
+
+[[noreturn]] void refuse_to_go_back(std::string_view event, const std::optional<fs::path>& to) {
+  const std::string state = to ? quoted_path(*to) + " may lack" : "there is no snapshot with the";
+  throw SnapshotError(fmt::format(
+      "{}, and {} writes that were acknowledged: {}; start the job anew, {}. {}", event, state,
+      what_is_missing(to),
+      to ? "with that snapshot in HOLDFAST_RESTORE if it is wanted" : "without HOLDFAST_RESTORE",
+      kHowToGoBack));
+}
+
+// Not only in the log, as that is off by default.
+void announce_going_back(const std::optional<fs::path>& to) {
+  const std::string line =
+      fmt::format("holdfast: the job goes back to {}, as HOLDFAST_SNAPSHOT_EVERY allows: {}\n",
+                  to ? quoted_path(*to) : "an empty store", what_is_missing(to));
+  if (pollfd error{.fd = STDERR_FILENO, .events = POLLOUT};
+      poll(&error, 1, 0) == 1 && error.revents == POLLOUT) {
+    [[maybe_unused]] const ssize_t written = write(STDERR_FILENO, line.data(), line.size());
+  }
+}
+
+constexpr std::string_view kChainHasBroken = "the last store to save in HOLDFAST_RESTORE has died";
 
 // The chooser looks after the others, and a series loses its newest snapshot only to a newer one.
 void refuse_if_behind(const SeriesExtent& other, const RankConfig& config) {
@@ -221,19 +256,27 @@ Outset OutsetChooser::choose(const OutsetQuestion& question) const {
   Outset outset{.plan = {series, {.batch_job = options_.system_job}}};
   outset.plan.owner = options_.owner;
   outset.plan.numbering = options_.config.numbering;
+  std::vector<Tenant> unsaved;
   if (series.saves_itself()) {
     // So that a job which could never save fails now, and not hours later.
     std::error_code error;
     fs::create_directories(series.directory, error);
     if (error) throw SnapshotError("create HOLDFAST_SNAPSHOT_DIR", series.directory, error);
     if (dead && takes_place_of(*dead)) refuse_to_hide_successor(options_, *dead);
+    // The claim that follows removes the evidence, and a second try must find it too.
+    unsaved = tenants_with_writes(series.directory);
+    if (carries_series_on(dead) && !may_go_back(options_) &&
+        !std::ranges::all_of(unsaved,
+                             [&](const auto& each) { return still_answers(each, options_); }))
+      refuse_to_go_back(kChainHasBroken, newest_of_all(series.directory, {}));
     tenancy_.take(outset.plan, options_.config, meeting);
     claim_series(series.directory, options_.system_job);
   }
   refuse_if_behind(furthest.restore, options_.config);
-  if (const RestoreSource source = choose_source(dead); !source.path.empty()) {
+  const RestoreSource source = choose_source(dead);
+  check_for_lost_writes(source, dead, std::move(unsaved));
+  if (!source.path.empty()) {
     if (dead && source.reason == Reason::kStoreDied) {
-      refuse_to_go_back(options_, *dead, source.path);
       outset.plan.replaces =
           dead->launch != 0 ? dead->launch
                             : read_origin(source.path).value_or(SnapshotOrigin{}).lineage.launch;
@@ -248,6 +291,35 @@ Outset OutsetChooser::choose(const OutsetQuestion& question) const {
     trace_lineage(outset.plan.lineage, series.directory, outset.plan.source);
   }
   return outset;
+}
+
+// Whether it takes whatever is newest in its own series, as each job of a chain does.
+bool OutsetChooser::carries_series_on(const std::optional<DeadJob>& dead) const {
+  return names_series_ && is_same_place(options_.restore, options_.series.directory) &&
+         options_.launch_resume.empty() && !(dead && takes_place_of(*dead));
+}
+
+// A snapshot that the user has named is wanted, and `launch` has judged that of a requeue.
+void OutsetChooser::check_for_lost_writes(const RestoreSource& source,
+                                          const std::optional<DeadJob>& dead,
+                                          std::vector<Tenant> unsaved) const {
+  // One that was closing has saved meanwhile.
+  std::erase_if(unsaved, [&](const Tenant& tenant) {
+    return has_sealed_snapshot(options_.series.directory, tenant.claim);
+  });
+  const bool has_died = dead && source.reason == Reason::kStoreDied;
+  if (has_died) {
+    const SnapshotOrigin origin = read_origin(source.path).value_or(SnapshotOrigin{});
+    const bool is_its_own =
+        dead->launch != 0 ? origin.lineage.launch == dead->launch : unsaved.empty();
+    if (origin.sealed_in != 0 && is_its_own) return;
+  } else if (unsaved.empty() || !carries_series_on(dead)) {
+    return;
+  }
+  const auto to = source.path.empty() ? std::nullopt : std::optional<fs::path>(source.path);
+  if (may_go_back(options_)) return announce_going_back(to);
+  if (has_died) LauncherMarks(options_.config.dir).mark_lost(dead->launch);
+  refuse_to_go_back(has_died ? "all ranks of the job have died" : kChainHasBroken, to);
 }
 
 RestoreSource OutsetChooser::identify(const RestoreSource& chosen) const {

@@ -26,6 +26,9 @@ class OutsetChooser {
   [[nodiscard]] SeriesExtents look_at_series() const;
   [[nodiscard]] Outset choose(const OutsetQuestion& question) const;
   [[nodiscard]] RestoreSource choose_source(const std::optional<DeadJob>& dead) const;
+  [[nodiscard]] bool carries_series_on(const std::optional<DeadJob>& dead) const;
+  void check_for_lost_writes(const RestoreSource& source, const std::optional<DeadJob>& dead,
+                             std::vector<Tenant> unsaved) const;
   [[nodiscard]] RestoreSource identify(const RestoreSource& chosen) const;
   [[nodiscard]] bool takes_place_of(const DeadJob& dead) const;
   [[nodiscard]] std::string newest_own(const DeadJob& dead = {}) const;

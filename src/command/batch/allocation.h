@@ -46,7 +46,7 @@ class Allocation {
   // Whether the job is being ended, if a SIGTERM has left that open.
   [[nodiscard]] virtual std::optional<bool> settle_doubt() = 0;
 
-  virtual void terminate_tasks() = 0;
+  virtual void terminate_tasks() = 0;  // They save the store first.
   virtual void finish(bool was_interrupted) = 0;
   // A task has stayed in order to end the job, as this node seemed to be cut off.
   virtual void dismiss_task() = 0;

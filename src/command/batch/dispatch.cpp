@@ -161,6 +161,8 @@ class Dispatcher {
       obstacle = "no step can start without the batch node";
     }
     if (obstacle != nullptr) {
+      roster_.needs_nodes |= roster_.members.empty() && evidence_.may_requeue &&
+                             evidence_.store.is_running && !has_spare_to_come();
       if (was_lost) return;
       lines_.push_back(
           fmt::format("node {} is lost with {}, and {}", slot.node, ranks_of(slot), obstacle));
@@ -273,8 +275,9 @@ class Dispatcher {
       for (const uint32_t rank : slot.ranks) {
         const std::optional<uint32_t> code = code_of(slot, rank);
         if (code != 0 && has_no_last_process(slot, rank)) {
-          // Its work, which may go on after close, is undone though a spare was there for it.
-          if (roster_.members.empty() && (!slot.is_lost || has_spare_to_come())) {
+          // Its work, which may go on after close, is undone though a spare was wanted for it.
+          if (roster_.members.empty() &&
+              (!slot.is_lost || has_spare_to_come() || evidence_.needs_every_rank)) {
             unfinished.push_back(rank);
           }
           continue;

@@ -56,6 +56,7 @@ struct Evidence {
   std::map<uint32_t, uint32_t> rounds_since_failure;  // By member.
   StoreNews store;
   bool may_requeue = false;
+  bool needs_every_rank = false;           // As in Orders.
   bool can_start_steps = true;             // Not once a batch node that manages them is lost.
   bool may_delay_steps = false;            // The scheduler does not answer.
   std::map<uint32_t, MemberNews> members;  // Those whose attempt has attached.

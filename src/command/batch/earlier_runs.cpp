@@ -108,8 +108,7 @@ EarlierRuns::EarlierRuns(const fs::path& folder, core::BatchJob job, JobToken to
       job_(std::move(job)),
       token_(std::move(token)),
       list_(take_stage_list(folder, job_, token_, orders.submitted)),
-      index_(find_stage(list_.stages, invocation, job_.run).value_or(list_.stages.size())),
-      is_default_series_(places.is_default_series) {
+      index_(find_stage(list_.stages, invocation, job_.run).value_or(list_.stages.size())) {
   if (index_ == list_.stages.size()) {
     if (job_.run > first_run()) rule_out_doubt(invocation, places.restore);
     list_.stages.push_back({fmt::format("{:06}-{}", index_, core::unique_suffix()), 0, invocation});
@@ -199,24 +198,24 @@ bool EarlierRuns::had_no_store() const {
   if (may_follow_unsaved_stage_ || last_with_store(interrupted) != nullptr) return false;
   const auto is_earlier = [&](const Stage& stage) { return stage.runs.back().run < job_.run; };
   if (std::ranges::any_of(list_.stages, is_earlier)) return true;
-  // The list may have been removed. Then only a claim is left to tell, unless that went with it.
-  if (is_default_series_ && token_.is_of_earlier_run) return false;
+  // The list may have been removed, and so may the claims. The comment may have been cleared.
+  if (!token_.shows_no_earlier_launch) return false;
   const auto is_of_job = [&](const core::Tenant& tenant) {
     return job_.supersedes(tenant.batch_job);
   };
-  return std::ranges::none_of(unsaved_tenants(own().runs.front().series), is_of_job);
+  return std::ranges::none_of(core::unsaved_tenants(own().runs.front().series), is_of_job);
 }
 
 bool EarlierRuns::has_every_write(const std::optional<core::SeriesEntry>& newest,
                                   bool chained) const {
   if (!newest) return had_no_store();
-  if (!is_sealed(*newest)) return false;
+  if (!core::is_sealed(*newest)) return false;
   // In a chain, later stages have carried on the work that this one finished.
   const size_t count = chained ? own().tries : own().runs.size();
   const RunPlaces* last = last_with_store(std::span(own().runs).subspan(1, count - 1));
   const auto stores = core::noted_series(last != nullptr ? last->notes : "");
   // The claim is of the last store in the series, which is another stage's if the notes say so.
-  if ((chained || stores.empty()) && !unsaved_tenants(newest->path.parent_path()).empty())
+  if ((chained || stores.empty()) && !core::unsaved_tenants(newest->path.parent_path()).empty())
     return false;
   if (last == nullptr) return true;
   const SnapshotOwners owners = this->owners();
@@ -226,14 +225,14 @@ bool EarlierRuns::has_every_write(const std::optional<core::SeriesEntry>& newest
   };
   if (is_of_last_store(*newest)) return true;
   const std::optional<core::SeriesEntry> work = newest_of(own(), {is_of_last_store});
-  return work && is_sealed(*work) && core::descends_from(*newest, *work);
+  return work && core::is_sealed(*work) && core::descends_from(*newest, *work);
 }
 
 // A store that cannot see `launch`'s variables leaves no notes.
 bool EarlierRuns::saved_periodically(const std::optional<core::SeriesEntry>& newest) const {
   const RunPlaces* last = last_with_store(std::span(own().runs).subspan(1));
   return (last != nullptr && core::has_noted_periodic_saves(last->notes)) ||
-         (newest && newest->origin->by_jobs_saver && !is_sealed(*newest));
+         (newest && newest->origin->by_jobs_saver && !core::is_sealed(*newest));
 }
 
 fs::path EarlierRuns::launch_directory_of(const fs::path& snapshot) const {

@@ -20,9 +20,8 @@ class EarlierRuns {
  public:
   struct Places {
     std::filesystem::path series;
-    std::filesystem::path restore;   // The script's HOLDFAST_RESTORE.
-    std::filesystem::path notes;     // The folder in which its stores are to leave theirs.
-    bool is_default_series = false;  // It goes with the job's folders, if a script deletes those.
+    std::filesystem::path restore;  // The script's HOLDFAST_RESTORE.
+    std::filesystem::path notes;    // The folder in which its stores are to leave theirs.
   };
 
   // Adds this run. Throws instead if it cannot tell whether the launch is to carry on a stage that
@@ -71,7 +70,6 @@ class EarlierRuns {
   Stage before_;  // This stage, without this run.
   // A stage that this one may be meant to carry on has had a store, and has no snapshot.
   bool may_follow_unsaved_stage_ = false;
-  bool is_default_series_;
 };
 
 }  // namespace holdfast::tools

@@ -1,6 +1,5 @@
 #include "command/batch/job_directory.h"
 
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <unistd.h>
@@ -126,26 +125,15 @@ Invocation invocation_of(const Orders& orders, const std::string& series) {
       .command = fmt::format("{:?} {}", std::filesystem::current_path().native(), orders.command)};
 }
 
-// Any snapshot has the writes from before its origin was written.
-std::string what_is_missing(const std::optional<core::SeriesEntry>& snapshot) {
-  constexpr std::string_view kCause = "the store was not saved as it ended";
-  if (!snapshot) return fmt::format("{}, so all writes that it acknowledged are missing", kCause);
-  const auto began =
-      std::chrono::file_clock::to_sys(last_write_time(snapshot->path / core::kOriginName));
-  return fmt::format("{}, so writes acknowledged after {:%FT%TZ} may be missing", kCause,
-                     fmt::gmtime(std::chrono::system_clock::to_time_t(
-                         std::chrono::floor<std::chrono::seconds>(began))));
-}
-
-[[noreturn]] void refuse_to_go_back(const std::optional<core::SeriesEntry>& snapshot) {
+[[noreturn]] void refuse_to_go_back(const std::optional<std::filesystem::path>& snapshot) {
   const std::string state =
-      snapshot ? fmt::format("{:?} may lack writes that were acknowledged", snapshot->path.native())
+      snapshot ? fmt::format("{:?} may lack writes that were acknowledged", snapshot->native())
                : "this stage has no snapshot, and would lack writes that were acknowledged";
-  throw std::runtime_error(fmt::format(
-      "the job has been requeued, but {}: {}; submit it again{}. To let a job go back by itself, "
-      "set HOLDFAST_SNAPSHOT_EVERY or give `launch` --requeue",
-      state, what_is_missing(snapshot),
-      snapshot ? ", with that snapshot in HOLDFAST_RESTORE if it is wanted" : ""));
+  throw std::runtime_error(
+      fmt::format("the job has been requeued, but {}: {}; submit it again{}. {}", state,
+                  core::what_is_missing(snapshot),
+                  snapshot ? ", with that snapshot in HOLDFAST_RESTORE if it is wanted" : "",
+                  core::kHowToGoBack));
 }
 
 void resume_after_requeue(const core::RunningLaunch& launch, const EarlierRuns& runs,
@@ -161,7 +149,7 @@ void resume_after_requeue(const core::RunningLaunch& launch, const EarlierRuns& 
                launch.job.id;
   });
   const bool goes_back = !runs.has_every_write(newest, launch.is_chained);
-  if (goes_back && !may_go_back && !runs.saved_periodically(newest)) refuse_to_go_back(newest);
+  if (goes_back && !may_go_back && !runs.saved_periodically(newest)) refuse_to_go_back(path);
   if (path) {
     made.environment[core::kRestoreVariable] = *path;
     made.environment[core::kLaunchResumeVariable] = *path;
@@ -176,7 +164,9 @@ void resume_after_requeue(const core::RunningLaunch& launch, const EarlierRuns& 
                     "starts from the beginning",
                     made.series));
   }
-  if (goes_back) made.news.push_back(what_is_missing(newest));
+  if (!goes_back) return;
+  made.news.push_back(core::what_is_missing(path));
+  say("holdfast: the job goes back, as HOLDFAST_SNAPSHOT_EVERY allows: {}\n", made.news.back());
 }
 
 // So that nobody learns of it only at the requeue.
@@ -229,15 +219,14 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const JobToken& to
   const std::string restore = variable(core::kRestoreVariable);
   const EarlierRuns runs(made.lasting, job, token,
                          invocation_of(orders, is_default ? "" : series.directory), orders,
-                         EarlierRuns::Places{series.directory, restore, made.path, is_default});
+                         EarlierRuns::Places{series.directory, restore, made.path});
   made.series = series.directory;
   made.first_run = runs.first_run();
-  const bool may_go_back = orders.requeues || series.every > core::Duration{};
+  const bool may_go_back = series.every > core::Duration{};
   made.stage_file = runs.stage_file();
   made.exit = runs.plan_exit();
   core::RunningLaunch launch = runs.launch();
   launch.is_chained = core::is_same_place(restore, series.directory);
-  launch.forbids_going_back = !may_go_back && !orders.respawns;
   made.environment = {{"HOLDFAST_DIR", made.path},
                       {core::kLaunchDirVariable, made.path},
                       {std::string(kSeriesVariable), saves_itself ? series.directory : ""},
@@ -247,7 +236,6 @@ JobDirectory prepare_job_directory(const core::BatchJob& job, const JobToken& to
                       {core::kLaunchTurnVariable, launch.turn},
                       {core::kLaunchResumeVariable, ""},
                       {core::kResumedDirVariable, ""},
-                      {core::kNoGoingBackVariable, launch.forbids_going_back ? "1" : ""},
                       {core::kUsersRestoreVariable, restore}};
   made.environment.merge(core::changes_for_own_job(core::process_environment));
   try {

@@ -46,16 +46,17 @@ JobToken ask_token(const std::string& job, uint32_t run) {
         "snapshots are its own; submit it again, with the one that is wanted in HOLDFAST_RESTORE");
   };
   std::string token = core::process_environment("HOLDFAST_SUBMISSION");
-  bool is_of_earlier_run = false;
+  bool is_of_this_run = false;
   if (token.empty()) {
     const std::optional<std::string> comment = answer(ask_comment(job));
     if (!comment) return {};
     token = token_in(*comment);
-    is_of_earlier_run = is_requeued && !token.empty() && !absl::StrContains(*comment, run_mark);
+    is_of_this_run = !token.empty() && absl::StrContains(*comment, run_mark);
     // A comment of the user's is never changed, as sites' scripts read it.
     if (std::string fresh = new_token();
         comment->empty() && set_comment(job, is_requeued ? fresh + run_mark : fresh)) {
       token = std::move(fresh);
+      is_of_this_run = true;
     }
   }
   if (!token.empty() && !is_requeued) return {token};
@@ -63,7 +64,7 @@ JobToken ask_token(const std::string& job, uint32_t run) {
   if (token.empty() && !line.empty()) {
     token = fmt::format("{} {}", core::process_environment("SLURM_CLUSTER_NAME"), line);
   }
-  return {token, !line.empty(), is_of_earlier_run};
+  return {token, !line.empty(), is_of_this_run};
 }
 
 bool bears_token(const std::filesystem::path& folder, const JobToken& token) {

@@ -9,9 +9,9 @@
 namespace holdfast::tools {
 
 struct JobToken {
-  std::string text;                // Empty if the job has none.
-  bool is_cron = false;            // Of scrontab. Slurm starts each run of such a job by a requeue.
-  bool is_of_earlier_run = false;  // A launch of an earlier run put it in the comment.
+  std::string text;      // Empty if the job has none.
+  bool is_cron = false;  // Of scrontab. Slurm starts each run of such a job by a requeue.
+  bool shows_no_earlier_launch = false;  // A launch of an earlier run would have left another.
 };
 
 // What the user must do about a job that has no token.

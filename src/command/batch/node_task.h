@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "command/batch/final_save.h"
 #include "command/batch/pulse_inbox.h"
 #include "command/batch/signal_relay.h"
 #include "command/batch/supervisor.h"
@@ -76,6 +77,8 @@ class NodeTask {
   [[nodiscard]] std::optional<JobStatus> ask_slurm() const;
   std::optional<JobStatus> ask_slurm_in_hold();
   void look_for_end();
+  [[nodiscard]] bool are_most_hosts_ending() const;
+  bool follow_final_save();
   void confirm_hold();
   [[nodiscard]] bool may_script_yet_save() const;
   bool has_supervisor_outlived_signal();
@@ -109,6 +112,8 @@ class NodeTask {
   std::set<uint32_t> confirmed_;  // The ranks whose Noticeboard::held_flag it has raised.
   std::optional<Roster> roster_;
   std::optional<Supervisor> supervisor_;
+  FinalSave final_save_{board_, orders_};
+  std::optional<Errand> requeue_;  // Of a job that has lost its script.
   std::list<Child> children_;
   std::list<Child> ended_;  // Ranks, which run again if the store goes back to a snapshot.
   std::optional<Ending> last_member_;
@@ -130,7 +135,8 @@ class NodeTask {
   // When the last hold began, and Noticeboard::roster_touched() at the first look in it.
   std::pair<Clock::time_point, std::filesystem::file_time_type> roster_in_hold_;
   bool is_terminated_ =
-      false;  // The job is ending, or without a controller perhaps only this node.
+      false;                  // The job is ending, or without a controller perhaps only this node.
+  bool is_save_due_ = false;  // See final_save.h.
   std::string last_error_;
 };
 

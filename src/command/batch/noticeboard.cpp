@@ -2,7 +2,9 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <fstream>
@@ -141,6 +143,18 @@ void Noticeboard::lower(const std::string& flag) const {
 }
 
 bool Noticeboard::is_raised(const std::string& flag) const { return exists_afresh(path_ / flag); }
+
+void Noticeboard::touch(const std::string& flag) const {
+  utimensat(AT_FDCWD, (path_ / flag).c_str(), nullptr, 0);
+}
+
+// The file is opened, as NFS shows its latest time only then.
+std::optional<fs::file_time_type> Noticeboard::touched(const std::string& flag) const {
+  const std::ifstream afresh(path_ / flag);
+  std::error_code error;
+  const fs::file_time_type time = last_write_time(path_ / flag, error);
+  return error ? std::nullopt : std::optional(time);
+}
 
 void Noticeboard::announce(std::string_view text) const {
   const std::string node = core::host_name();

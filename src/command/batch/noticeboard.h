@@ -53,9 +53,11 @@ class Noticeboard {
 
   // Flags that are raised once. `raise` is true for one caller.
   static constexpr const char* kScriptEnded = "script-ended";
-  static constexpr const char* kEnding = "ending";
-  static constexpr const char* kRequeued = "requeued";
-  static constexpr const char* kSaveEnded = "save-ended";      // The one that goes with kRequeued.
+  static constexpr const char* kSaving = "saving";  // These three are as final_save.h says.
+  static constexpr const char* kSaveFailed = "save-failed";
+  static constexpr const char* kSaveEnded = "save-ended";
+  static constexpr const char* kInGraceTime = "grace-time";    // Slurm has preempted the job.
+  static constexpr const char* kRequeued = "requeued";         // As its script was lost.
   static constexpr const char* kAskingSlurm = "asking-slurm";  // Slowly, what a SIGTERM means.
   // Without Slurm, the first tells the agents to end their tasks. The others come before it.
   static constexpr const char* kCancelled = "cancelled";
@@ -72,6 +74,9 @@ class Noticeboard {
   void lower(const std::string& flag) const;
   [[nodiscard]] bool raise(const std::string& flag) const;
   [[nodiscard]] bool is_raised(const std::string& flag) const;
+  void touch(const std::string& flag) const;
+  [[nodiscard]] std::optional<std::filesystem::file_time_type> touched(
+      const std::string& flag) const;
 
   // Adds a line to the job's events, and to the output that the batch script relays.
   void announce(std::string_view text) const;

@@ -36,14 +36,17 @@ struct HostOrders {
   std::vector<std::string> resubmit;  // May be empty.
   bool routes_mpi = false;            // Its launcher is to reach hosts by `remote`.
   bool ends_with_first_host = false;
-  core::Duration time_limit{};  // 0 if there is none.
-  core::Duration ends_at{};     // Since 1970.
+  core::Duration seals_without_first_host{};  // After so long a silence, if it ends with that.
+  std::vector<std::string> limit_query;       // Empty unless the batch system has given the limit.
+  core::Duration time_limit{};                // 0 if there is none.
+  core::Duration ends_at{};                   // Since 1970.
   std::string working_directory;
   // The script's own variables, and those that the launch adds for its processes.
   std::vector<std::pair<std::string, std::string>> inherited;
   std::vector<std::pair<std::string, std::string>> added;
   HOLDFAST_FIELDS(hosts, remote, mpi, probe, resubmit, routes_mpi, ends_with_first_host, time_limit,
-                  ends_at, working_directory, inherited, added)
+                  ends_at, seals_without_first_host, limit_query, working_directory, inherited,
+                  added)
 
   // Whether a SIGTERM to the script means that the whole job is about to be killed.
   [[nodiscard]] bool saves_on_sigterm() const {
@@ -60,7 +63,8 @@ struct Orders {
   std::vector<Program> programs;  // Of those, in their order. `command` has the words of all.
   core::Duration hung_after{};    // With 0, no member is ever taken for hung.
   bool respawns = false;
-  bool requeues = false;  // At the time limit, or when it cannot go on without a spare.
+  bool requeues = false;          // At the time limit, or when it cannot go on without a spare.
+  bool needs_every_rank = false;  // The user has asked for spares, restarts or requeues.
   core::Duration lost_after = std::chrono::seconds(30);
   core::Duration save_before = std::chrono::seconds(300);
 
@@ -87,7 +91,7 @@ struct Orders {
                   restart_count, submitted, batch_node, batch_node_manages_steps, series, store_job,
                   earlier_launch, input, member_tasks_per_node, slurm_variables, period, is_script,
                   stage_file, input_offset, cpus_per_task, exit, turn, programs, hung_after,
-                  on_hosts)
+                  needs_every_rank, on_hosts)
 
   [[nodiscard]] bool is_under_slurm() const { return on_hosts.hosts.empty(); }
   [[nodiscard]] MemberPlace place_of(uint32_t member) const {

@@ -2,24 +2,19 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
-#include <set>
 #include <thread>
 
+#include "command/batch/final_save.h"
 #include "command/batch/slurm.h"
-#include "command/launcher/job_view.h"
-#include "protocol/membership/view/seating.h"
 
 namespace holdfast::tools {
 namespace {
 
 constexpr std::chrono::seconds kErrandRetry{2};
-constexpr std::chrono::milliseconds kLookAtLastSave{500};
-// Handlers of SIGTERM may write for so long, but the save keeps two thirds of KillWait.
-constexpr core::Duration kTimeForHandlers = std::chrono::seconds(3);
 constexpr uint32_t kSavesBeforeRequeue = 5;
 constexpr uint32_t kMostRefusals = 3;
+constexpr uint32_t kMostTriesOfRequeue = 30;  // While Slurm does not answer.
 
 void announce_requeue(const Noticeboard& board, std::string_view why) {
   board.announce(fmt::format("{}; requeueing the job", why));
@@ -30,71 +25,33 @@ Launch save_command(const Noticeboard& board, const std::string& series) {
           {{"HOLDFAST_SNAPSHOT_DIR", series}}};
 }
 
-// A sealed store needs only one holder of each range, but the seal needs the council. If most of
-// its seats have died, no view says so. `recover` refuses ranks that answer, and copies that may be
-// old.
-void replace_lost_council(const Noticeboard& board, const Orders& orders, const Roster& roster,
-                          const OwnStores& own) {
-  const core::ViewPtr view = view_of_job(board.job_directory());
-  if (!view || own.whose(view->plan().lineage.launch) != OwnStores::Whose::kOwn) return;
-  std::set<uint32_t> dead;
-  for (const core::Rank rank : view->suspended()) dead.insert(view->number_of(rank));
-  for (const Slot& slot : roster.slots) {
-    if (slot.node == orders.batch_node) dead.insert(slot.ranks.begin(), slot.ranks.end());
-  }
-  const auto lives = [&](core::Member seat) { return !dead.contains(view->number_of(seat.rank)); };
-  const auto seats = static_cast<size_t>(std::ranges::count_if(view->council(), lives));
-  if (seats >= core::majority_of(view->council().size())) return;
-  std::erase_if(dead, [&](uint32_t rank) {
-    return view->numbering().in_store(rank).value >= view->layout().size();
-  });
-  Errand({{own_program(), "recover", "--dir", board.job_directory(), "--dead-ranks",
-           fmt::format("{}", fmt::join(dead, ","))}})
-      .await();
-}
-
-void wait_for_handlers(std::chrono::steady_clock::time_point began) {
-  const auto left = std::chrono::ceil<core::Duration>(began + kTimeForHandlers -
-                                                      std::chrono::steady_clock::now());
-  const core::Duration kill_wait = ask_kill_wait(left).value_or(core::Duration::max());
-  std::this_thread::sleep_until(began + std::min(kTimeForHandlers, kill_wait / 3));
+// To all steps, as the requeue's own would go.
+Launch sigterm_command(const Orders& orders) {
+  const bool may_be_in_array = std::ranges::any_of(
+      orders.slurm_variables, [](const auto& each) { return each.first == "SLURM_ARRAY_JOB_ID"; });
+  return slurm_command(
+      {"scancel", "--signal=TERM", may_be_in_array ? ask_name_to_cancel(orders.job) : orders.job});
 }
 
 }  // namespace
 
 bool requeue(const Noticeboard& board, const Orders& orders, std::string_view why) {
   announce_requeue(board, why);
-  Errand errand(scheduler_for(orders)->requeue_command(board));
-  if (errand.await()) return true;
-  board.announce("Slurm did not requeue the job: " + errand.output());
-  return false;
+  for (uint32_t tries = 1;; ++tries) {
+    Errand errand(scheduler_for(orders)->requeue_command(board));
+    if (errand.await()) return true;
+    board.announce("Slurm did not requeue the job: " + errand.output());
+    if (tries == kMostTriesOfRequeue ||
+        (errand.exit_code() && !is_slurm_unreachable(errand.output())))
+      return false;
+    std::this_thread::sleep_for(kErrandRetry);
+  }
 }
 
-Launch hasty_save_command(const Noticeboard& board, const Orders& orders) {
-  Launch save = save_command(board, orders.series);
+Launch final_save_command(const Noticeboard& board, const std::string& series) {
+  Launch save = save_command(board, series);
   save.command.emplace_back("--hasty");
   return save;
-}
-
-void announce_hasty_save(const Noticeboard& board, Errand& save) {
-  const char* failure = save.exit_code() == 0 ? "" : "the job could not save itself: ";
-  board.announce(failure + std::string(absl::StripTrailingAsciiWhitespace(save.output())));
-}
-
-void requeue_and_save(const Noticeboard& board, const Orders& orders, const Roster& roster,
-                      const OwnStores& own,
-                      std::optional<std::chrono::steady_clock::time_point> handlers_began,
-                      std::string_view why) {
-  Errand errand(scheduler_for(orders)->requeue_command(board));
-  if (handlers_began) wait_for_handlers(*handlers_began);
-  Errand save(hasty_save_command(board, orders));
-  announce_requeue(board, why);  // Only now, as it may wait for the file system.
-  // If the save never ends, Slurm's kill does.
-  do {
-    replace_lost_council(board, orders, roster, own);
-  } while (!save.await(kLookAtLastSave) && !save.exit_code());
-  announce_hasty_save(board, save);
-  if (!errand.await()) board.announce("Slurm did not requeue the job: " + errand.output());
 }
 
 bool SaveErrands::may_yet_save() const { return wish_ && failures_ < kSavesBeforeRequeue; }
@@ -102,7 +59,7 @@ bool SaveErrands::may_yet_save() const { return wish_ && failures_ < kSavesBefor
 bool SaveErrands::was_refused_requeue() const { return refusals_ >= kMostRefusals; }
 
 void SaveErrands::ask(Wish wish) {
-  if (errand_ && is_requeueing_) return;
+  if (is_requeueing() || step_ == Step::kEndingRanks) return;
   board_.announce(fmt::format("saving the job {}", wish.occasion));
   if (wish.requeue_reason.empty() && is_to_requeue()) return;
   wish_ = std::move(wish);
@@ -112,16 +69,35 @@ void SaveErrands::ask(Wish wish) {
 }
 
 void SaveErrands::requeue_unsaved(std::string reason) {
-  if (errand_ && is_requeueing_) return;
+  if (is_requeueing() || step_ == Step::kEndingRanks) return;
   wish_ = {"", std::move(reason), true};
   failures_ = kSavesBeforeRequeue;
   start_requeue();
 }
 
+void SaveErrands::start(Step step) {
+  step_ = step;
+  switch (step) {
+    case Step::kSaving:
+      errand_.emplace(
+          (wish_->is_final ? final_save_command : save_command)(board_, orders_.series));
+      break;
+    case Step::kAsking:
+      errand_.emplace(status_query(orders_.job));
+      break;
+    case Step::kEndingRanks:
+      errand_.emplace(sigterm_command(orders_));
+      break;
+    case Step::kRequeueing:
+      errand_.emplace(scheduler_->requeue_command(board_));
+      break;
+  }
+}
+
 void SaveErrands::start_requeue() {
-  is_requeueing_ = true;
   announce_requeue(board_, wish_->requeue_reason);
-  errand_.emplace(scheduler_->requeue_command(board_));
+  const bool is_saved = failures_ < kSavesBeforeRequeue || !wish_->requeues_unsaved;
+  start(orders_.is_under_slurm() && is_saved ? Step::kAsking : Step::kRequeueing);
 }
 
 void SaveErrands::follow(bool is_store_sound) {
@@ -130,16 +106,53 @@ void SaveErrands::follow(bool is_store_sound) {
     const std::string output(absl::StripTrailingAsciiWhitespace(errand_->output()));
     errand_.reset();
     next_try_ = Clock::now() + kErrandRetry;
-    is_requeueing_ ? on_requeued(is_done, output) : on_saved(is_done, output, is_store_sound);
+    switch (step_) {
+      case Step::kSaving:
+        on_saved(is_done, output, is_store_sound);
+        break;
+      case Step::kAsking:
+        on_answer(output);
+        break;
+      case Step::kEndingRanks:
+        on_ranks_told(is_done, output);
+        break;
+      case Step::kRequeueing:
+        on_requeued(is_done, output);
+        break;
+    }
   }
-  if (errand_ || !wish_ || Clock::now() < next_try_) return;
-  is_requeueing_ = false;
-  errand_.emplace(save_command(board_, series_));
+  if (errand_ || Clock::now() < next_try_) return;
+  if (step_ == Step::kEndingRanks) return start(step_);
+  if (wish_) start(Step::kSaving);
+}
+
+// A sealed job cannot go on, so it is not sealed for a requeue that Slurm is sure to refuse.
+// KillWait may be too short for the final save, so that comes before the requeue.
+void SaveErrands::on_answer(const std::string& output) {
+  const std::optional<JobStatus> status = parse_status(output);
+  if (!wish_) return;
+  if (!status) return on_requeued(false, output);
+  const auto raise = [&](const char* flag) { return board_.raise(flag) || board_.is_raised(flag); };
+  if (status->may_be_requeued && raise(Noticeboard::kHandedOn)) {
+    if (raise(Noticeboard::kSaving)) return start(Step::kEndingRanks);
+    board_.lower(Noticeboard::kHandedOn);
+  }
+  start(Step::kRequeueing);
+}
+
+// There is no way back, as a signal that Slurm has not confirmed may yet arrive.
+void SaveErrands::on_ranks_told(bool is_done, const std::string& output) {
+  if (is_done || has_final_save_begun(board_)) {
+    next_try_ = Clock::time_point::max();
+  } else if (std::exchange(last_failure_, output) != output) {
+    board_.announce("Slurm has yet to signal the job's steps: " + output);
+  }
 }
 
 void SaveErrands::on_saved(bool is_whole, const std::string& output, bool is_store_sound) {
   if (is_whole) {
     board_.announce(output);
+    failures_ = 0;
   } else if (++failures_ <= kSavesBeforeRequeue || output != last_failure_) {
     board_.announce(fmt::format("the job could not save itself, and tries again: {}", output));
   }

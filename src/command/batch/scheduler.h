@@ -18,6 +18,8 @@ struct JobStatus {
   std::vector<std::string> nodes;  // Those that Slurm has not taken out.
   uint32_t requeues = 0;
   std::string submitted;  // The time, which a requeue renews.
+  bool may_be_requeued = true;
+  bool is_preempted = false;  // It still runs during its grace time.
 
   // Whether Slurm is ending the job because its script was killed, as it is when the batch node is
   // set down. A job that is cancelled, preempted or out of time has other reasons.

@@ -8,6 +8,7 @@
 
 #include "client/config/launch_variables.h"
 #include "command/batch/allocation.h"
+#include "command/batch/final_save.h"
 #include "command/batch/hosts/hosts.h"
 #include "command/batch/job_directory.h"
 #include "command/batch/output_relay.h"
@@ -26,6 +27,7 @@ using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
 constexpr core::Duration kScriptTick = 100ms;
+constexpr core::Duration kTimeForSaveToBegin = 1s;
 // So the noticeboard is used about 1,000 times a second in a job of any size.
 constexpr core::Duration kPeriodPerNode = 5ms;
 
@@ -49,7 +51,14 @@ class Script {
     }
   }
 
-  ~Script() { record_exit(orders_.exit, !ranks_may_live_on_); }
+  ~Script() {
+    try {
+      // Tasks that have started would wait for it.
+      if (board_ && !has_started_) board_->post(Roster{.exit_code = 1});
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): they give up in time.
+    }
+    record_exit(orders_.exit, !ranks_may_live_on_);
+  }
   Script(const Script&) = delete;
   Script& operator=(const Script&) = delete;
 
@@ -71,6 +80,10 @@ class Script {
     int code = supervise(std::move(*roster));
     // Ranks may have obeyed a SIGTERM before Slurm has said what it meant.
     ranks_may_live_on_ = allocation_->settle_doubt().value_or(ranks_may_live_on_);
+    // Ranks may exit with 0 when they are told to end.
+    if (code == 0 && has_final_save_begun(*board_)) code = 128 + SIGTERM;
+    ranks_may_live_on_ = ranks_may_live_on_ || board_->is_raised(Noticeboard::kHandedOn) ||
+                         board_->is_raised(Noticeboard::kInGraceTime);
     if (code == 0 && core::has_resume_gone_unused(environment_[core::kLaunchNotesVariable])) {
       say("holdfast: no store has resumed from {:?}, which is of a store in HOLDFAST_DIR; open the "
           "store there in every run, or give this launch a --stage name of its own\n",
@@ -79,10 +92,11 @@ class Script {
     }
     if (code == 0 && !ranks_may_live_on_) note_success(orders_.stage_file);
     static_cast<void>(board_->raise(Noticeboard::kScriptEnded));
-    allocation_->finish(kill_at_.has_value());
+    if (ranks_may_live_on_) await_final_save();
+    allocation_->finish(kill_at_.has_value() && !ranks_may_live_on_);
     relay_.finish();
     if (has_task_stayed_) allocation_->dismiss_task();
-    return kill_at_ ? 128 + SIGINT : code;
+    return is_interrupted_ ? 128 + SIGINT : code;
   }
 
  private:
@@ -118,6 +132,7 @@ class Script {
         --orders_.spares;
       } else if (orders_.members > 0) {
         orders_.spares = nodes_left_over(nodes_.size(), orders_.nodes_by_member());
+        if (orders_.spares == nodes_.size()) orders_.spares = 0;  // The members do not fit.
       }
     }
     if (nodes_.empty()) throw std::runtime_error("no node of the job can start a task");
@@ -187,19 +202,26 @@ class Script {
     StartWatch start(directory_);
     for (const std::string& line : news_) board_->announce(line);
     board_->post(roster);
+    has_started_ = true;
     std::optional<Supervisor> supervisor(
         std::in_place, *board_, orders_, std::move(roster),
         OwnStores(directory_, orders_.earlier_launch, orders_.turn));
+    SaveWatch save(*board_);
     for (Clock::time_point next_round;; std::this_thread::sleep_for(kScriptTick)) {
       const int signal = interrupts.take();
       if (signal == SIGINT) interrupt();
-      if (kill_at_ && Clock::now() >= *kill_at_) return 128 + SIGINT;
+      if (kill_at_ && Clock::now() >= *kill_at_) return 128 + SIGTERM;
       const std::optional<int> end = allocation_->look_for_end(signal == SIGTERM);
       ranks_may_live_on_ = end.has_value();
       if (end) return *end;
       if (const std::optional<int> code = allocation_->exit_of_tasks()) return *code;
       if (Clock::now() < next_round) continue;
       next_round = Clock::now() + orders_.period;
+      // Nothing is restarted or stopped meanwhile, and the ranks' time to end begins afterwards.
+      if (save.is_under_way()) {
+        kill_at_ = Clock::now() + orders_.period + kTimeToEnd;
+        continue;
+      }
       try {
         if (supervisor && !supervisor->run_round()) supervisor.reset();
         const std::optional<Roster> now = board_->roster();
@@ -215,12 +237,20 @@ class Script {
     }
   }
 
-  // The ranks end as they would with the job, so that they can save, and the script may go on.
+  // The ranks end as they would with the job, and the script may go on.
   void interrupt() {
-    if (kill_at_) return;
-    static_cast<void>(board_->raise(Noticeboard::kEnding));
+    if (std::exchange(is_interrupted_, true)) return;
     allocation_->terminate_tasks();
     kill_at_ = Clock::now() + kTimeToEnd;
+  }
+
+  // So that the job's output tells how it went.
+  void await_final_save() const {
+    if (!board_->is_raised(Noticeboard::kSaving)) return;
+    const Clock::time_point begins_by = Clock::now() + kTimeForSaveToBegin;
+    while (!has_final_save_begun(*board_) && Clock::now() < begins_by)
+      std::this_thread::sleep_for(kScriptTick);
+    for (SaveWatch save(*board_); save.is_under_way();) std::this_thread::sleep_for(kScriptTick);
   }
 
   void watch_start(StartWatch& start) const {
@@ -250,7 +280,9 @@ class Script {
   std::map<std::string, std::string> environment_;
   std::optional<Noticeboard> board_;
   uint32_t step_ = 0;
-  std::optional<Clock::time_point> kill_at_;  // Set once it has been interrupted.
+  bool has_started_ = false;  // The tasks have a roster.
+  bool is_interrupted_ = false;
+  std::optional<Clock::time_point> kill_at_;  // Set once the ranks have been told to end.
   OutputRelay relay_;
 };
 

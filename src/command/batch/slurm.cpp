@@ -86,18 +86,22 @@ Launch status_query(const std::string& job) {
   Launch launch = slurm_command(
       {"squeue", "--noheader", "--all", "--states=all", "--jobs=" + job,
        "--Format=RestartCnt:0|,State:0|,Reason:0|,TimeLeft:0|,TimeLimit:0|,NodeList:0|,"
-       "SubmitTime:0"});
+       "SubmitTime:0|,Requeue:0|,PreemptTime:0"});
   launch.environment["SLURM_TIME_FORMAT"] = "%s";  // The same in every time zone.
   return launch;
 }
 
 std::optional<JobStatus> parse_status(std::string_view output) {
   for (const auto line : absl::StrSplit(std::string(output), '\n')) {
-    const std::vector<std::string> fields = absl::StrSplit(line, '|');
+    std::vector<std::string> fields = absl::StrSplit(line, '|');
     uint32_t requeues = 0;
-    if (fields.size() != 7 || !absl::SimpleAtoi(fields[0], &requeues)) continue;
+    if (fields.size() < 7 || !absl::SimpleAtoi(fields[0], &requeues)) continue;
+    fields.resize(9);
     JobStatus status{fields[1], fields[2], slurm_time(fields[3]), slurm_time(fields[4]), {},
                      requeues,  fields[6]};
+    status.may_be_requeued = fields[7] != "0";
+    uint64_t preempted_at = 0;
+    status.is_preempted = absl::SimpleAtoi(fields[8], &preempted_at) && preempted_at > 0;
     if (status.state == "RUNNING") status.nodes = core::expand_hosts(fields[5]);
     return status;
   }

@@ -142,6 +142,7 @@ class SlurmAllocation final : public Allocation {
   }
 
   void terminate_tasks() override {
+    std::ignore = board_->raise(Noticeboard::kSaving);
     Errand(slurm_command({"scancel", "--signal=TERM", step_})).await();
   }
 
@@ -255,7 +256,10 @@ class SlurmAllocation final : public Allocation {
     // A job that has ended has no nodes, and one whose batch node is set down has lost that.
     const bool lacks_batch_node = !orders_.batch_node.empty() && status &&
                                   std::ranges::count(status->nodes, orders_.batch_node) == 0;
-    if (lacks_batch_node || (status && status->nodes.empty())) return true;
+    const bool is_ending = status && status->nodes.empty();
+    if (is_ending) std::ignore = board_->raise(Noticeboard::kSaving);
+    if (lacks_batch_node || is_ending) return true;
+    if (status && status->is_preempted) return false;
     board_->announce(
         "SIGTERM is taken for a warning, as Slurm has not ended the job; scancel or SIGINT ends "
         "it");

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "command/batch/launch_exit.h"
 #include "command/system/files.h"
@@ -14,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kStageExtension = ".stage";
+constexpr std::string_view kLastRunFile = "last-run";
 
 std::vector<Stage> read_stages(const fs::path& folder) {
   std::vector<Stage> stages;
@@ -25,12 +27,17 @@ std::vector<Stage> read_stages(const fs::path& folder) {
   return stages;
 }
 
-// Whether a cron job is still at the same work: this run has begun it, or the run before was ended
-// in the middle of a launch. One whose launch failed by itself has ended, and has said so.
+// Whether a cron job is still at the same work: this run has begun it, or the last run that reached
+// a launch was ended in the middle of it. One whose launch failed by itself, or was refused, has
+// ended, and has said so.
 bool is_under_way(const fs::path& folder, const std::vector<Stage>& stages, uint32_t run) {
+  uint32_t reached = 0;
+  std::ifstream(folder / kLastRunFile) >> reached;
+  if (reached == run) return true;
+  for (const Stage& stage : stages) reached = std::max(reached, stage.last_run);
   return std::ranges::any_of(stages, [&](const Stage& stage) {
     if (stage.last_run == run) return true;
-    if (stage.last_run + 1 != run || stage.has_ended) return false;
+    if (stage.last_run != reached || stage.has_ended) return false;
     const std::optional<LaunchExit> exit = read_exit(exit_file(folder, stage.runs.front()));
     return !exit || !exit->have_ranks_ended;
   });
@@ -64,6 +71,7 @@ StageList take_stage_list(const fs::path& folder, const core::BatchJob& job, con
   }
   leave_token(folder, token);
   if (token.is_cron) {
+    std::ofstream(folder / kLastRunFile) << job.run;
     list.first_run = job.run;
     for (const Stage& stage : list.stages) {
       list.first_run = std::min(list.first_run, stage.runs.back().run);

@@ -324,6 +324,7 @@ Evidence Supervisor::gather() {
   evidence.hung_after = orders_.hung_after;
   evidence.may_requeue =
       orders_.requeues && !saves_.was_refused_requeue() && orders_.restart_count < kMostRequeues;
+  evidence.needs_every_rank = orders_.needs_every_rank;
   suspects_ = is_news;
   is_store_sound_ = evidence.store.is_sound;
   return evidence;
@@ -367,7 +368,9 @@ void Supervisor::follow_scheduler() {
     on_status(*query_);
     query_.reset();
   }
-  if (const std::optional<JobStatus> times = scheduler_->fixed_times()) plan_save(*times, now);
+  const bool awaits_limit = limit_.follow(is_due);
+  if (const std::optional<JobStatus> times = limit_.times()) plan_save(*times, now);
+  if (awaits_limit) return;
   // Slurm is asked again first, as the limit may have been raised.
   const core::Duration interval = suspects_ || !status_ ? kUrgentQueryInterval : kCalmQueryInterval;
   const bool is_stale = is_due && queried_ < *save_at_ - kUrgentQueryInterval;
@@ -392,6 +395,21 @@ void Supervisor::stand_in_for_script(const Evidence& evidence) {
   }
   next_empty_step_ = Clock::now() + kEmptyStepInterval;
   if (const std::optional<Launch> sign = scheduler_->sign_of_life()) empty_step_.emplace(*sign);
+}
+
+// The batch system will kill the job without notice. The takeover took the first rounds of silence.
+void Supervisor::end_without_first_host() {
+  const core::Duration patience = orders_.on_hosts.seals_without_first_host;
+  const auto pulse = pulses_.find(orders_.batch_node);
+  if (patience == core::Duration{} || pulse == pulses_.end() ||
+      (kRoundsToJudge + 1 + pulse->second.missed) * orders_.period < patience ||
+      pulse->second.missed < 2 || board_.is_raised(Noticeboard::kCancelled)) {
+    return;
+  }
+  board_.announce("the batch system will end the job without its first host, so it is saved");
+  if (orders_.requeues && orders_.restart_count < kMostRequeues)
+    saves_.requeue_unsaved("the first host is lost");
+  std::ignore = board_.raise(Noticeboard::kCancelled);
 }
 
 void Supervisor::look_for_stranded_ranks(Evidence& evidence) {
@@ -433,16 +451,17 @@ void Supervisor::check_reach_at_end() {
   if (query.exit_code() != 0) roster_.cut_off = scheduler_->own_node();
 }
 
-// The others' work must not go with a member that keeps failing, so that store is saved first.
+// The others' work must not go with a member that has failed, so that store is saved first.
 void Supervisor::stop_servers_after_members(const Evidence& evidence) {
   const StoreNews& store = evidence.store;
   if (roster_.members.empty() || !have_members_ended(roster_, evidence) ||
       store.launch != roster_.launch || roster_.launch == stopped_launch_) {
     return;
   }
-  if (roster_.has_failing_member && store.is_running && !store.saves_itself &&
+  const auto has_failed = [](const MemberRun& run) { return run.exit_code != 0U; };
+  if (std::ranges::any_of(roster_.members, has_failed) && store.is_running && !store.saves_itself &&
       std::exchange(saved_launch_, store.launch) != store.launch) {
-    saves_.ask({"as a member has been given up"});
+    saves_.ask({.occasion = "as a member has been given up", .is_final = true});
   }
   if (saved_launch_ == store.launch && saves_.may_yet_save()) return;
   if (JobNotes(own_).ask_servers_to_stop()) stopped_launch_ = store.launch;
@@ -507,12 +526,16 @@ bool Supervisor::run_round() {
   for (const std::string& line : lines) board_.announce(line);
   stop_servers_after_members(evidence);
   if (roster_.needs_nodes && !needed_nodes && roster_.members.empty()) {
-    saves_.requeue_unsaved("all ranks have died, and no spare is left for those of a lost node");
+    evidence.store.is_running
+        ? saves_.ask({"as a lost node's ranks cannot restart", "no spare is left", true})
+        : saves_.requeue_unsaved(
+              "all ranks have died, and no spare is left for those of a lost node");
   } else if (roster_.needs_nodes && !needed_nodes) {
     saves_.ask({"as a member cannot restart",
                 evidence.can_start_steps ? "no spare is left" : "the step manager is lost", true});
   }
   if (roster_.term > 0) stand_in_for_script(evidence);
+  if (roster_.term > 0 && !roster_.exit_code) end_without_first_host();
   report_on_members(evidence);  // First, so that a member which starts finds it.
   ++roster_.round;
   board_.post(roster_);

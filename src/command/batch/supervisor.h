@@ -4,6 +4,7 @@
 #include <list>
 
 #include "command/batch/dispatch.h"
+#include "command/batch/hosts/time_limit.h"
 #include "command/batch/member_news.h"
 #include "command/batch/noticeboard.h"
 #include "command/batch/save_errands.h"
@@ -52,6 +53,7 @@ class Supervisor {
   void plan_save(const JobStatus& status, Clock::time_point as_of);
   void on_status(Errand& query);
   void stand_in_for_script(const Evidence& evidence);
+  void end_without_first_host();
   void look_for_stranded_ranks(Evidence& evidence);
   void stop_servers_after_members(const Evidence& evidence);
   void report_on_members(const Evidence& evidence);
@@ -75,6 +77,7 @@ class Supervisor {
   std::optional<Errand> query_;
   Clock::time_point queried_;
   std::optional<JobStatus> status_;
+  TimeLimit limit_{orders_.on_hosts};
   std::optional<Clock::time_point> save_at_;  // Before the time limit.
   bool is_near_limit_ = false;
   bool is_between_stores_ = false;  // One has finished. The next is saved if the limit is near.

@@ -37,7 +37,7 @@ void NodeTask::take_sigterm() {
   next_look_for_end_ = {};
   // Nobody can say what it means. So this node ends, and is lost to the others if they go on.
   if (!scheduler_->has_controller()) is_terminated_ = true;
-  if (is_terminated_ || !is_lead()) return;
+  if (!scheduler_->has_controller() || !is_lead() || requeue_) return;
   const std::vector<Slot>& slots = roster_->slots;
   if (!supervisor_ && node_ != slots.back().node && node_ != slots[slots.size() / 2].node &&
       node_ != slots[slots.size() / 4].node) {
@@ -45,25 +45,25 @@ void NodeTask::take_sigterm() {
   }
   const absl::Cleanup has_asked = [&] { board_.lower(Noticeboard::kAskingSlurm); };
   const std::optional<JobStatus> status = ask_slurm_in_hold();
-  if (!status || status->state == "RUNNING") return;
+  if (!status || (status->state == "RUNNING" && !status->is_preempted)) return;
   is_terminated_ = true;
   // Slurm fails a job whose script is killed with the batch node, and then signals its tasks.
-  const bool is_save_due = status->has_lost_script() && orders_.restart_count < kMostRequeues;
-  const bool saves = is_save_due && board_.raise(Noticeboard::kRequeued);
-  if (saves) {
-    signals_.prolong_hold();
-    // If handlers could end their ranks, to give them time would risk the whole store.
-    requeue_and_save(board_, orders_, *roster_, own_,
-                     signals_.guards_ranks() ? signalled_at_ : std::nullopt,
-                     "Slurm has ended the job with its batch script");
-    signals_.end_hold();
-    static_cast<void>(board_.raise(Noticeboard::kSaveEnded));
+  if (status->has_lost_script() && orders_.restart_count < kMostRequeues &&
+      board_.raise(Noticeboard::kRequeued)) {
+    requeue_.emplace(scheduler_->requeue_command(board_));
   }
-  // kEnding ends the hold of a task that has yet to see kRequeued. So the saver raises it, last.
-  if (saves || !board_.is_raised(Noticeboard::kRequeued)) {
-    static_cast<void>(board_.raise(Noticeboard::kEnding));
+  if (status->state == "RUNNING") {
+    static_cast<void>(board_.raise(Noticeboard::kInGraceTime));
+  } else {
+    board_.lower(Noticeboard::kInGraceTime);
   }
+  // Its other nodes may not see the flag, if the directory has no room for it.
+  static_cast<void>(board_.raise(Noticeboard::kSaving));
+  is_save_due_ = true;
+  if (requeue_)
+    board_.announce("Slurm has ended the job with its batch script; requeueing the job");
   if (!std::filesystem::exists(orders_.exit.file)) record_exit(orders_.exit, false);
+  if (requeue_ && roster_->exit_code) requeue_->await();  // No hold keeps this task for it.
 }
 
 std::optional<JobStatus> NodeTask::ask_slurm() const { return ask_status(orders_.job, 10s); }
@@ -99,12 +99,43 @@ bool NodeTask::may_script_yet_save() const {
 }
 
 void NodeTask::confirm_hold() {
-  // Until then, the ranks may not be guarded yet.
-  if (!is_terminated_) return;
   for (const Child& child : children_) {
     if (!child.ending.is_member && confirmed_.insert(child.ending.number).second)
       std::ignore = board_.raise(Noticeboard::held_flag(child.ending.number));
   }
+}
+
+// Their ranks are the store. Hosts that have been replaced do not count.
+bool NodeTask::are_most_hosts_ending() const {
+  if (!roster_ || !is_lead()) return false;
+  const size_t most = roster_->slots.size() / 2 + 1;
+  size_t ending = 0;
+  size_t others = 0;
+  for (const Slot& slot : roster_->slots) {
+    ++(slot.is_lost || board_.is_raised(Noticeboard::ending_flag(slot.node)) ? ending : others);
+    if (ending == most || others == most) break;
+  }
+  return ending == most;
+}
+
+// Returns whether the hold must go on. A node that is lost may be cut off from the store.
+bool NodeTask::follow_final_save() {
+  if (!scheduler_->has_controller()) confirm_hold();
+  const bool may_save =
+      is_lead() && roster_ && std::ranges::any_of(roster_->slots, [&](auto& slot) {
+        return slot.node == node_ && !slot.is_lost;
+      });
+  // If handlers could end their ranks, to give them time would risk the whole store.
+  const FinalSave::Handlers handlers =
+      signals_.guards_ranks() ? std::optional(signals_.hold_began()) : std::nullopt;
+  if (!board_.is_raised(Noticeboard::kSaveEnded) &&
+      final_save_.follow(may_save ? &*roster_ : nullptr, handlers)) {
+    return true;
+  }
+  if (requeue_ && !requeue_->exit_code()) return true;
+  if (requeue_ && requeue_->exit_code() != 0)
+    board_.announce("Slurm did not requeue the job: " + requeue_->output());
+  return false;
 }
 
 // A hold ends only by what a look finds, however slow the file system or rare the looks.
@@ -117,22 +148,27 @@ void NodeTask::look_for_end() {
   const Clock::time_point flags_due = signals_.hold_began() + kTimeToRaiseFlag;
   next_look_for_end_ = now + orders_.period / (is_holding ? kLooksInHold : 1);
   if (now < flags_due) next_look_for_end_ = std::min(next_look_for_end_, flags_due);
-  is_terminated_ = is_terminated_ || board_.is_raised(Noticeboard::kEnding) ||
-                   board_.is_raised(Noticeboard::kScriptEnded);
-  if (!is_holding) return;
-  const bool needs_no_save = has_supervisor_outlived_signal() && now >= flags_due;
-  // Read first, as it is lowered only after kRequeued has been raised.
-  const bool is_asking = now < signals_.hold_began() + kLongestHoldForAnswer &&
+  const bool needs_no_save = is_holding && has_supervisor_outlived_signal() && now >= flags_due;
+  // Read first, as it is lowered only after kSaving has been raised.
+  const bool is_asking = is_holding && now < signals_.hold_began() + kLongestHoldForAnswer &&
                          board_.is_raised(Noticeboard::kAskingSlurm);
-  // And this one is raised only after it.
-  const bool is_cancelled =
-      !scheduler_->has_controller() && board_.is_raised(Noticeboard::kCancelled);
-  if (board_.is_raised(Noticeboard::kRequeued) && !board_.is_raised(Noticeboard::kSaveEnded)) {
-    signals_.prolong_hold();
-    if (!scheduler_->has_controller()) confirm_hold();
-  } else if (!scheduler_->has_controller()) {
-    if (is_cancelled || (now >= flags_due && !may_script_yet_save())) signals_.end_hold();
-  } else if (is_terminated_ || (!is_asking && needs_no_save)) {
+  const bool has_controller = scheduler_->has_controller();
+  if (!is_save_due_ && !has_controller && is_holding && are_most_hosts_ending() &&
+      board_.raise(Noticeboard::kCancelled)) {
+    board_.announce("most hosts have had SIGTERM, so the job is saved and ended");
+  }
+  is_save_due_ = is_save_due_ || board_.is_raised(Noticeboard::kSaveEnded) ||
+                 board_.is_raised(has_controller ? Noticeboard::kSaving : Noticeboard::kCancelled);
+  // Until it has taken the signal, the ranks may not be guarded yet.
+  if (is_save_due_ && !signalled_at_ && roster_) return;
+  is_terminated_ = is_terminated_ || is_save_due_ || board_.is_raised(Noticeboard::kScriptEnded);
+  if (!is_holding) return;
+  if (roster_ && roster_->exit_code) {
+    signals_.end_hold();
+  } else if (is_save_due_) {
+    follow_final_save() ? signals_.prolong_hold() : signals_.end_hold();
+  } else if (has_controller ? !is_asking && needs_no_save
+                            : now >= flags_due && !may_script_yet_save()) {
     signals_.end_hold();
   }
 }

@@ -18,6 +18,10 @@ constexpr std::string_view kStoreless = "no store";
 // In HOLDFAST_DIR, so that it is lost with the job's record if that directory is cleared.
 std::filesystem::path traces_file(const RunPlaces& run) { return run.notes + ".before"; }
 
+std::filesystem::path unwritten_file(const std::string& notes, uint64_t launch) {
+  return fmt::format("{}.unwritten-{:016x}", notes, launch);
+}
+
 // A store writes the job's record, or claims the series, before it takes a write.
 std::string traces_of_stores(const RunPlaces& run) {
   const std::optional<core::JobRecord> record = core::Directory(directory_of(run)).read_job();
@@ -30,10 +34,6 @@ std::string traces_of_stores(const RunPlaces& run) {
 
 }  // namespace
 
-bool is_sealed(const core::SeriesEntry& snapshot) {
-  return snapshot.origin && snapshot.origin->sealed_in != 0;
-}
-
 void note_before_stores(const RunPlaces& run) {
   std::ofstream(traces_file(run)) << traces_of_stores(run);
 }
@@ -44,7 +44,8 @@ void note_if_storeless(const RunPlaces& run) {
 
 bool may_have_had_store(const RunPlaces& run) {
   try {
-    if (!core::noted_series(run.notes).empty()) return true;
+    if (const auto stores = core::noted_series(run.notes); !stores.empty())
+      return stores.size() > 1 || !exists(unwritten_file(run.notes, stores.front().first));
     const std::string before = read_file(traces_file(run));
     return before != kStoreless && before != traces_of_stores(run);
   } catch (const std::runtime_error&) {
@@ -52,19 +53,9 @@ bool may_have_had_store(const RunPlaces& run) {
   }
 }
 
-std::vector<core::Tenant> unsaved_tenants(const std::filesystem::path& series) {
-  const std::vector<core::SeriesEntry> entries = core::list_series(series);
-  std::vector<core::Tenant> unsaved;
-  for (const std::filesystem::path& claim : core::claims_in(series)) {
-    const auto is_its_last = [&](const core::SeriesEntry& entry) {
-      return !entry.is_partial && is_sealed(entry) &&
-             core::read_tenant(entry.path).value_or(core::Tenant{}).claim == claim.filename();
-    };
-    if (std::ranges::none_of(entries, is_its_last)) {
-      unsaved.push_back(core::read_tenant(claim).value_or(core::Tenant{}));
-    }
-  }
-  return unsaved;
+void note_unwritten(const std::string& notes, const core::SavePlan& plan) {
+  core::note_unwritten_claim(plan);
+  const std::ofstream mark(unwritten_file(notes, plan.lineage.launch));
 }
 
 }  // namespace holdfast::tools

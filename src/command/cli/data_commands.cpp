@@ -160,6 +160,23 @@ int scan(const Arguments& arguments) {
   }
 }
 
+// A job that is ending waits for as long as its saver lives, and a file system may hang for good.
+void die_if_stuck() {
+  static timer_t timer = [] {
+    sigevent kills{};
+    kills.sigev_notify = SIGEV_SIGNAL;
+    kills.sigev_signo = SIGKILL;
+    timer_t made{};
+    tools::checked(timer_create(CLOCK_MONOTONIC, &kills, &made), "cannot make a timer");
+    return made;
+  }();
+  const itimerspec once{
+      .it_value = {
+          .tv_sec =
+              std::chrono::duration_cast<std::chrono::seconds>(5 * core::kSavePatience).count()}};
+  timer_settime(timer, 0, &once, nullptr);
+}
+
 std::string save_in_series(const Arguments& arguments) {
   // The shell's variables may be those of another job, so they count only if this one has none.
   const auto job = attach_command(arguments.guest.dir);
@@ -171,7 +188,12 @@ std::string save_in_series(const Arguments& arguments) {
   }
   if (plan.series.directory.empty()) core::refuse_anothers_series(series.directory, plan);
   const auto log = [](std::string_view line) { fmt::print(stderr, "holdfast: {}\n", line); };
-  return core::extend_series(*job, series, {.log = log, .is_hasty = arguments.is_hasty}).path;
+  core::SaveHooks hooks{.log = log, .is_hasty = arguments.is_hasty};
+  if (arguments.is_hasty) {
+    hooks.on_step = die_if_stuck;
+    die_if_stuck();
+  }
+  return core::extend_series(*job, series, hooks).path;
 }
 
 std::string save_at_path(const Arguments& arguments) {
@@ -238,7 +260,7 @@ void declare_snapshot(CLI::App& app, Arguments& given) {
          "--prefix", [&given](const std::string& prefix) { given.prefix = prefix; },
          "Save only the keys that start with this")
       ->needs(path);
-  app.add_flag("--hasty", given.is_hasty)->group("");  // For `launch`, as Slurm ends its job.
+  app.add_flag("--hasty", given.is_hasty)->group("");  // For `launch`, as its job ends.
   given.guest.declare(app);
 }
 

@@ -125,6 +125,7 @@ int launch(const Arguments& arguments) {
   if (arguments.hung_after > 0 && orders.members == 0) {
     throw std::invalid_argument("--hung-after watches members, so it needs --members");
   }
+  orders.needs_every_rank = orders.spares > 0 || orders.respawns || orders.requeues;
   orders.hung_after = from_seconds(arguments.hung_after);
   orders.lost_after = from_seconds(arguments.lost_after);
   orders.save_before = from_seconds(arguments.save_before);
@@ -158,7 +159,9 @@ void declare_hosts(CLI::App& app, Arguments& given) {
   add("--time-limit", given.time_limit, "Seconds from now after which the job will be killed")
       ->check(seconds_between(1, 1e8));
   add("--resubmit", hosts.resubmit, "A command that submits the job again")->needs("--requeue");
-  app.add_flag("--cancel", given.cancels, "End the job of that name")->group(group)->needs(job);
+  app.add_flag("--cancel", given.cancels, "Save and end the job of that name")
+      ->group(group)
+      ->needs(job);
 }
 
 void declare(CLI::App& app, Arguments& given) {
@@ -173,8 +176,7 @@ void declare(CLI::App& app, Arguments& given) {
   app.add_flag("--respawn", given.orders.respawns, "Restart a rank that fails, on its own node");
   app.add_flag(
       "--requeue", given.orders.requeues,
-      "Save and requeue the job near its time limit, or when it cannot go on without a spare. "
-      "After any requeue it resumes from its newest snapshot, even if that lacks the last writes");
+      "Save and requeue the job near its time limit, or when it cannot go on without a spare");
   app.add_option("--stage", given.orders.stage,
                  "A name by which to know this launch of the script again after a requeue");
   app.add_option("--lost-after", given.lost_after, "Seconds after which a silent node is replaced")

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <future>
 #include <thread>
 
 #include "client/api/boundary.h"
@@ -262,7 +263,15 @@ int serve(const Arguments& arguments) {
   tools::Interrupts interrupts;
   const Options options{.dir = arguments.dir};
   holdfast_options raw = options.raw();
-  std::function<bool()> gives_up = [&] { return interrupts.take() != 0; };
+  // The start must go on during a hold, or no store would be left to seal.
+  std::future<void> hold;
+  std::function<bool()> gives_up = [&] {
+    if (!hold.valid() && interrupts.take() != 0) {
+      if (interrupts.last().si_signo != SIGTERM) return true;
+      hold = std::async(std::launch::async, core::await_end_of_hold, interrupts.last().si_pid);
+    }
+    return hold.valid() && hold.wait_for(0s) == std::future_status::ready;
+  };
   raw.context = &gives_up;
   raw.interrupted = [](void* ask) { return (*static_cast<decltype(gives_up)*>(ask))() ? 1 : 0; };
   holdfast_store* opened = nullptr;
@@ -271,6 +280,10 @@ int serve(const Arguments& arguments) {
 
   std::optional<Clock::time_point> signalled_at;
   const auto is_signalled = [&] {
+    if (hold.valid()) {
+      hold.get();
+      signalled_at = Clock::now();
+    }
     if (!signalled_at && interrupts.take() != 0) {
       if (interrupts.last().si_signo == SIGTERM) core::await_end_of_hold(interrupts.last().si_pid);
       signalled_at = Clock::now();

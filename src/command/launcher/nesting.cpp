@@ -44,7 +44,7 @@ void leave_series(const std::string& series, const std::string& outer,
 std::set<std::string> directories_of_ancestors(const core::Environment& variable) {
   std::set<std::string> directories;
   for (const pid_t id : ancestors()) {
-    if (!has_thread(id, "holdfast")) continue;
+    if (!has_thread(id, kThreadOfRank)) continue;
     directories.insert({variable_of(id, "HOLDFAST_DIR"), variable("HOLDFAST_DIR")});
   }
   directories.erase("");

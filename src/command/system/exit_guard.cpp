@@ -26,12 +26,19 @@
 namespace holdfast::tools {
 namespace {
 
-constexpr std::string_view kThreadOfRank = "holdfast:";  // See core::name_of_rank_thread.
 constexpr int kWakesTracer = SIGTRAP;
 constexpr int kStopAtSystemCall = SIGTRAP | 0x80;
 constexpr int kOwnTracees = __WALL | __WNOTHREAD;
 constexpr std::chrono::milliseconds kTracerPause{1};
 constexpr std::chrono::seconds kTimeForThreads{1};  // A thread that execs does not end.
+
+// These must run at full speed, and none of them ends its process.
+bool is_of_library(std::string_view thread) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"holdfast", "holdfast-close", "holdfast-job", "holdfast-last", "holdfast-look",
+       "holdfast-outset", "holdfast-save", "holdfast-saver", "holdfast-saving", "holdfast-tidy"});
+  return thread.starts_with(kThreadOfRank) || std::ranges::count(kNames, thread) > 0;
+}
 
 bool is_job_control(int signal) {
   return signal == SIGSTOP || signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU;
@@ -84,14 +91,16 @@ class Tracer {
   bool watch(pid_t process) {
     if (!watched_.insert(process).second || !has_thread(process, kThreadOfRank)) return true;
     const size_t known = traced_.size();
+    std::string own_name;  // The program's threads inherit it.
+    std::getline(std::ifstream(fmt::format("/proc/{}/comm", process)), own_name);
     std::error_code error;
     for (std::filesystem::directory_iterator each(fmt::format("/proc/{}/task", process), error);
          each != std::filesystem::directory_iterator(); each.increment(error)) {
       pid_t thread = 0;
       std::string name;
-      std::ifstream(each->path() / "comm") >> name;
+      std::getline(std::ifstream(each->path() / "comm"), name);
       if (!absl::SimpleAtoi(each->path().filename().native(), &thread)) continue;
-      if (thread != process && name.starts_with("holdfast")) continue;
+      if (thread != process && name != own_name && is_of_library(name)) continue;
       constexpr intptr_t kOptions = PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACECLONE;
       if (ptrace(PTRACE_SEIZE, thread, nullptr, kOptions) != 0) continue;
       traced_.insert(thread);

@@ -78,6 +78,7 @@ void turn_into(const Launch& launch, pid_t parent, char** arguments, char** envi
 
 Process::Process(const Launch& launch)
     : leads_group_(launch.group == 0),
+      may_leave_processes_(launch.may_leave_processes),
       family_(leads_group_ ? "" : std::to_string(core::random_number())) {
   std::vector<std::string> command = launch.command;
   std::vector<std::string> environment = environment_of(launch, family_);
@@ -145,7 +146,8 @@ std::optional<int> Process::exit_code() {
   // The stops of a child that an ExitGuard traces are reported too.
   if (id_ != 0 && waitid(P_PID, id_, &ended, WEXITED | WNOHANG | WNOWAIT) == 0 &&
       ended.si_pid != 0 && ended.si_code != CLD_TRAPPED) {
-    exit_code_ = shell_code_of(leads_group_ ? finish() : wait());
+    const bool spares_group = may_leave_processes_ && ended.si_status == 0;
+    exit_code_ = shell_code_of(leads_group_ && !spares_group ? finish() : wait());
   }
   return exit_code_;
 }

@@ -22,7 +22,8 @@ struct Launch {
   std::vector<std::string> hidden;  // Our variables that start with one of these are not passed on.
   // A process group to join, not one of its own. Only SIGKILL then reaches its descendants too.
   pid_t group = 0;
-  core::Cores cores;  // Those of the starting thread if none.
+  core::Cores cores;                 // Those of the starting thread if none.
+  bool may_leave_processes = false;  // Its group is spared if it exits with 0.
 };
 
 // The leader of a new process group, so that a wrapper script's children share its fate. It is
@@ -47,6 +48,7 @@ class Process {
  private:
   pid_t id_ = 0;  // 0 once it has been waited for.
   bool leads_group_ = true;
+  bool may_leave_processes_ = false;
   std::string family_;  // If it does not; see kill_tree.
   std::optional<int> exit_code_;
 };

@@ -32,7 +32,8 @@ bool masks(pid_t thread, int signal);
 bool thread_has_ended(pid_t thread);
 pid_t process_of(pid_t thread);  // 0 if it is gone.
 bool is_child(pid_t id);         // Of this process. False for any thread but its first.
-std::optional<std::set<uint32_t>> socket_inodes_of(pid_t id);  // Nothing if they are hidden.
-bool has_thread(pid_t id, std::string_view name_prefix);       // Other than its first.
+std::optional<std::set<uint32_t>> socket_inodes_of(pid_t id);   // Nothing if they are hidden.
+bool has_thread(pid_t id, std::string_view name_prefix);        // Other than its first.
+inline constexpr std::string_view kThreadOfRank = "holdfast:";  // See core::name_of_rank_thread.
 
 }  // namespace holdfast::tools

@@ -79,9 +79,8 @@ void LauncherMarks::forget_unused() const { forget(kUnusedMark); }
 bool LauncherMarks::is_unused() const { return !directory_.empty() && is_marked(kUnusedMark); }
 
 void LauncherMarks::mark_running(const RunningLaunch& launch) const {
-  mark(kRunningMark,
-       fmt::format("{} {} {} {} {:d} {:d}", launch.job.id, launch.job.run, launch.stage,
-                   launch.turn, launch.is_chained, launch.forbids_going_back));
+  mark(kRunningMark, fmt::format("{} {} {} {} {:d}", launch.job.id, launch.job.run, launch.stage,
+                                 launch.turn, launch.is_chained));
 }
 void LauncherMarks::forget_running() const { forget(kRunningMark); }
 
@@ -89,8 +88,7 @@ std::optional<RunningLaunch> LauncherMarks::running_launch() const {
   if (directory_.empty() || !is_marked(kRunningMark)) return std::nullopt;
   std::ifstream file(directory_ / kMarksFolder / kRunningMark);
   RunningLaunch launch;
-  file >> launch.job.id >> launch.job.run >> launch.stage >> launch.turn >> launch.is_chained >>
-      launch.forbids_going_back;
+  file >> launch.job.id >> launch.job.run >> launch.stage >> launch.turn >> launch.is_chained;
   return file ? std::optional(launch) : std::nullopt;
 }
 

@@ -21,8 +21,7 @@ struct RunningLaunch {
   BatchJob job;
   std::string stage;
   std::string turn;
-  bool is_chained = false;          // HOLDFAST_RESTORE names its series.
-  bool forbids_going_back = false;  // As kNoGoingBackVariable does.
+  bool is_chained = false;  // HOLDFAST_RESTORE names its series.
 };
 
 class LauncherMarks {

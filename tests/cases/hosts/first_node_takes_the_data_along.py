@@ -1,4 +1,4 @@
-"""Flux or PBS ends a job that has lost its first node, and it is unsaved, or its next run goes back unasked.
+"""Flux or PBS ends a job that has lost its first node, and its next run lacks writes.
 
 The control is under PBS.
 """
@@ -6,7 +6,8 @@ The control is under PBS.
 # Needs: root.
 
 from place import CONTROL
-from site_without_slurm import COUNT, Site, starts_of
+from resumed_count import lack_of_writes
+from site_without_slurm import COUNT, Site
 
 
 def scenario(site):
@@ -18,10 +19,7 @@ def scenario(site):
     site.finish()
     launch = "holdfast launch $VIA --job count --hosts n[1-4]"
     code, output = site.play_script(f"{launch} {COUNT} 6")
-    if code != 1 or "may lack writes that were acknowledged" not in output:
-        return "the next run was not refused for the writes since the snapshot"
-    code, output = site.play_script(f"{launch} --requeue {COUNT} 6")
-    return (code != 0 or min(starts_of(0, output), default=0) < 4) and "it did not resume"
+    return lack_of_writes(site, code, output, "count")
 
 
 Site.play(scenario)

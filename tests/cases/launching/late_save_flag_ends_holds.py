@@ -1,6 +1,6 @@
-"""Ranks die during the emergency save if their node sees the flag `ending` before `requeued`.
+"""Ranks die during the emergency save if their node sees no flag `saving`.
 
-A preloaded library hides `requeued` from four nodes, as a stale cache of a shared file system may.
+A preloaded library hides that flag from four nodes, as a stale cache of a shared file system may.
 Those four do not ask Slurm themselves. With --control they see every flag.
 """
 # Needs: slurm.
@@ -24,7 +24,7 @@ STALE = r"""
 int stat(const char* path, struct stat* status) {
   char host[64] = "";
   gethostname(host, sizeof host);
-  if (!HIDES || !strstr(path, "/requeued") || !strstr("n1 n3 n5 n6", host))
+  if (!HIDES || !strstr(path, "/saving") || !strstr("n1 n3 n5 n6", host))
     return syscall(SYS_newfstatat, AT_FDCWD, path, status, 0);
   errno = ENOENT;
   return -1;

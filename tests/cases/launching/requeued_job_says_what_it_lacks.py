@@ -19,10 +19,10 @@ pathlib.Path("closed").touch()
 if is_first: time.sleep(100)
 """
 output = play(
-    f"""export HOLDFAST_SNAPSHOT_DIR=saved; sbatch --nodes=3 job.sbatch --requeue "$PYTHON" rank.py
+    f"""export HOLDFAST_SNAPSHOT_DIR=saved HOLDFAST_SNAPSHOT_EVERY=1800; sbatch --nodes=3 job.sbatch "$PYTHON" rank.py
     await test -e ready; date -u '+BEFORE %FT%TZ'; sleep 1; holdfast snapshot --dir holdfast-1
     date -u '+AFTER %FT%TZ'; sleep 2; {"touch close; await test -e closed" if CONTROL else ""}
-    scontrol requeue 1; release_requeued""",
+    requeue_unsaved; release_requeued""",
     {"rank.py": RANK},
     ["KillWait=1"],
     timeout=90,

@@ -25,7 +25,7 @@ output = play(
     await test -e second; holdfast snapshot --dir run.*; touch saved
     scontrol requeue 1; release_requeued; await grep -q AGAIN slurm-1.out""",
     {"second.sbatch": SECOND, "model.py": MODEL},
-    ["KillWait=1"],
+    ["KillWait=10"],
     timeout=60,
 )
 print(output)

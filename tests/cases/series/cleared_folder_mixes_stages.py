@@ -10,14 +10,14 @@ from staged import MODEL
 SCRIPT = f"""#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
 {"" if CONTROL else "rm -rf holdfast-*"}
-export HOLDFAST_SNAPSHOT_DIR=$PWD/saved
+export HOLDFAST_SNAPSHOT_DIR=$PWD/saved HOLDFAST_SNAPSHOT_EVERY=1800
 holdfast launch --requeue --stage land "$PYTHON" model.py land
 holdfast launch --requeue --stage sea bash wrapper.sh "$PYTHON" model.py sea lasts || exit
 holdfast launch --requeue --stage ice "$PYTHON" model.py ice
 """
 output = play(
     """sbatch --nodes=3 my.sbatch; await test -e sea-0; holdfast snapshot --dir holdfast-1
-    scontrol requeue 1; release_requeued""",
+    requeue_unsaved; release_requeued""",
     {
         "my.sbatch": SCRIPT,
         "model.py": MODEL,

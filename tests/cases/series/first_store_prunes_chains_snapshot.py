@@ -8,10 +8,10 @@ from staged import MODEL, SCRATCH
 
 output = play(
     f"""export HOLDFAST_SNAPSHOT_DIR=$PWD/saved HOLDFAST_RESTORE=$PWD/saved
-    export HOLDFAST_SNAPSHOT_KEEP={9 if CONTROL else 1}
+    export HOLDFAST_SNAPSHOT_EVERY=1800 HOLDFAST_SNAPSHOT_KEEP={9 if CONTROL else 1}
     sbatch --nodes=3 job.sbatch --requeue "$PYTHON" model.py sea lasts
     await test -e sea-0; holdfast snapshot --dir holdfast-1
-    scontrol requeue 1; release_requeued""",
+    requeue_unsaved; release_requeued""",
     {"model.py": SCRATCH + MODEL},
     ["KillWait=1"],
 )

@@ -7,9 +7,9 @@ from slurm import CONTROL, give_up, play, verdict
 from staged import MODEL, SCRATCH
 
 output = play(
-    """HOLDFAST_SNAPSHOT_KEEP=1 sbatch --nodes=3 job.sbatch --requeue "$PYTHON" model.py sea lasts
+    """HOLDFAST_SNAPSHOT_EVERY=1800 HOLDFAST_SNAPSHOT_KEEP=1 sbatch --nodes=3 job.sbatch --requeue "$PYTHON" model.py sea lasts
     await test -e sea-0; holdfast snapshot --dir holdfast-1
-    scontrol requeue 1; release_requeued""",
+    requeue_unsaved; release_requeued""",
     {"model.py": MODEL if CONTROL else SCRATCH + MODEL},
     ["KillWait=1"],
 )

@@ -29,7 +29,7 @@ def job(folder, stages, then):
         f"""here=$PWD; cd {folder}; sbatch -o $here/slurm-1.out $here/stages.sbatch $here {stages}
         await test -e {stages.split()[0]}-0; holdfast snapshot --dir holdfast-1; {then}; cd $here""",
         {"model.py": MODEL, "stages.sbatch": SCRIPT},
-        ["KillWait=1"],
+        ["KillWait=10"],
         timeout=60,
     )
 

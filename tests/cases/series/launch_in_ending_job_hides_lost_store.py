@@ -26,7 +26,7 @@ echo WENT ON
 exit $code
 """
 output = play(
-    "sbatch stages.sbatch; await test -e ready; scontrol requeue 1; release_requeued",
+    "sbatch stages.sbatch; await test -e ready; requeue_unsaved; release_requeued",
     {"model.py": MODEL, "stages.sbatch": SCRIPT},
     ["AuthInfo=cred_expire=10"],
 )

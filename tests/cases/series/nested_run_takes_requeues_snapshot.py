@@ -20,7 +20,7 @@ output = play(
     """sbatch --nodes=3 job.sbatch --requeue $PYTHON model.py; await test -e half; holdfast snapshot --dir holdfast-1
     scontrol requeue 1; release_requeued; await test -e done; await job_has_ended""",
     {"model.py": MODEL},
-    ["KillWait=1"],
+    ["KillWait=10"],
     timeout=90,
 )
 print(output)

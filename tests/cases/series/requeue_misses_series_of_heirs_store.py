@@ -30,7 +30,7 @@ output = play(
     holdfast snapshot --dir holdfast-1
     scontrol requeue 1; release_requeued; await test -e run-1""",
     {"job.sbatch": SCRIPT, "model.py": MODEL, "model.sh": WRAPPER},
-    ["KillWait=1"],
+    ["KillWait=10"],
 )
 print(output)
 if "after 1 requeues" not in output:

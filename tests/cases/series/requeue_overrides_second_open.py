@@ -30,7 +30,7 @@ output = play(
     {"" if CONTROL else REQUEUE}
     touch go""",
     {"job.sbatch": SCRIPT, "model.py": MODEL},
-    ["KillWait=1"],
+    ["KillWait=10"],
 )
 print(output)
 if "the model starts from" not in output:

@@ -26,7 +26,7 @@ holdfast launch "$PYTHON" model.py
 """
 output = play(
     """sbatch --nodes=3 job.sbatch; await test -e taken; sleep 1
-    scontrol requeue 1; release_requeued""",
+    requeue_unsaved; release_requeued""",
     {"job.sbatch": SCRIPT, "model.py": MODEL},
     ["KillWait=1"],
     timeout=120,

@@ -26,7 +26,7 @@ output = play(
     """sbatch --nodes=3 my.sbatch; await test -e ready-0; holdfast snapshot --dir run-0/job
     scontrol requeue 1; release_requeued; await test -e ready-1""",
     {"my.sbatch": SCRIPT, "model.py": MODEL},
-    ["KillWait=1"],
+    ["KillWait=10"],
     timeout=60,
 )
 print(output)

@@ -14,7 +14,7 @@ output = play(
     holdfast put state kept && holdfast snapshot && echo SAVED
     scontrol requeue 1; release_requeued""",
     {"rank.py": RANK},
-    ["KillWait=1"],
+    ["KillWait=10"],
 )
 print(output)
 if "SAVED" not in output:

@@ -26,7 +26,7 @@ output = play(
     """sbatch --nodes=5 two.sbatch; await test -e forecast-0; holdfast snapshot --dir holdfast-1
     await grep -q 'RUN 0 forecast' slurm-1.out; scontrol requeue 1; release_requeued""",
     {"two.sbatch": SCRIPT, "model.py": MODEL},
-    ["KillWait=1"],
+    ["KillWait=10"],
 )
 print(output)
 if "RUN 0 forecast finds ['load']" not in output or "RUN 1 forecast finds" not in output:

@@ -29,7 +29,7 @@ output = play(
     sbatch --nodes=3 job.sbatch --requeue $PYTHON model.py; {"" if CONTROL else REQUEUE}
     await test -e done""",
     {"model.py": MODEL},
-    ["KillWait=1"],
+    ["KillWait=10"],
     timeout=90,
 )
 print(output)

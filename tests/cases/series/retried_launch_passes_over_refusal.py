@@ -19,12 +19,12 @@ with holdfast.open() as store:
 """
 SCRIPT = f"""#!/bin/bash
 #SBATCH --nodes=1 --requeue --open-mode=append
-launch() {{ holdfast launch {"--requeue" if CONTROL else ""} --stage model $PYTHON model.py; }}
+launch() {{ {"HOLDFAST_SNAPSHOT_EVERY=1800" if CONTROL else ""} holdfast launch --stage model $PYTHON model.py; }}
 launch || {{ rm -r holdfast-1/snapshots/snapshot-000001; launch; }}
 """
 output = play(
     """sbatch retry.sbatch; await test -e ready; holdfast snapshot --dir holdfast-1
-    rm holdfast-1/snapshots/snapshot-000001/origin; scontrol requeue 1; release_requeued""",
+    rm holdfast-1/snapshots/snapshot-000001/origin; requeue_unsaved; release_requeued""",
     {"model.py": MODEL, "retry.sbatch": SCRIPT},
     ["AuthInfo=cred_expire=10"],
 )

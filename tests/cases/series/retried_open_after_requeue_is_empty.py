@@ -29,11 +29,11 @@ with store:
         if first: store.put("state", b"saved"); open("ready", "w").close()
         time.sleep(100)
 """
-SUBMIT = "sbatch --nodes=3 job.sbatch --requeue $PYTHON model.py"
+SUBMIT = "HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes=3 job.sbatch --requeue $PYTHON model.py"
 NEXT = f"scancel 1; HOLDFAST_RESTORE=$PWD/holdfast-1/snapshots/snapshot-000001 {SUBMIT}"
 output = play(
     f"""{SUBMIT}; await test -e ready; holdfast snapshot --dir holdfast-1
-    {NEXT if CONTROL else "scontrol requeue 1; release_requeued"}; await test -e done""",
+    {NEXT if CONTROL else "requeue_unsaved; release_requeued"}; await test -e done""",
     {"model.py": MODEL},
     ["KillWait=1"],
     timeout=90,

@@ -27,7 +27,7 @@ SAVE = "holdfast snapshot --dir holdfast-1"
 def job(folder, name, then):
     stage = "" if UNNAMED else "--stage model"
     return play(
-        f"""here=$PWD; cd {folder}
+        f"""export HOLDFAST_SNAPSHOT_EVERY=1800; here=$PWD; cd {folder}
         sbatch -N3 -o $here/slurm-1.out $here/job.sbatch --requeue {stage} $PYTHON $here/model.py {name}
         await test -e {name}-0; await grep -q 'RUN 0' $here/slurm-1.out; {then}; cd $here""",
         {"model.py": MODEL},
@@ -38,7 +38,7 @@ def job(folder, name, then):
 
 with tempfile.TemporaryDirectory() as one, tempfile.TemporaryDirectory() as other:
     job(one, "old", f"{SAVE}; scancel 1")
-    requeue = "scontrol requeue 1; release_requeued"
+    requeue = "requeue_unsaved; release_requeued"
     output = job(other if CONTROL else one, "new", f"{SAVE}; {requeue}" if UNNAMED else requeue)
 print(output)
 if "RUN 0 finds None" not in output:

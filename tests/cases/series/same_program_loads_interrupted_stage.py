@@ -32,7 +32,7 @@ output = play(
     """sbatch --nodes=3 two.sbatch; await test -e model-0; holdfast snapshot --dir holdfast-1
     scontrol requeue 1; release_requeued; await test -e model-1; await job_has_ended""",
     {"two.sbatch": SCRIPT, "both.py": PROGRAM},
-    ["KillWait=1"],
+    ["KillWait=10"],
     timeout=90,
 )
 print(output)

@@ -26,7 +26,7 @@ output = play(
     f"""sbatch --nodes=3 my.sbatch; await test -e ready-0; holdfast snapshot --dir holdfast-1
     {"touch go" if CONTROL else REQUEUE}""",
     {"my.sbatch": SCRIPT, "model.py": MODEL},
-    ["KillWait=1"],
+    ["KillWait=10"],
     timeout=60,
 )
 print(output)

@@ -33,7 +33,7 @@ output = play(
     scontrol requeue 1; release_requeued; await test -e ocean-1; await job_has_ended
     "$PYTHON" -c "import holdfast; print('SERIES has', holdfast.open_snapshot('ocean/saved').get('state').value)" """,
     {"two.sbatch": SCRIPT, "model.py": MODEL},
-    ["KillWait=1"],
+    ["KillWait=10"],
 )
 print(output)
 if "RUN 1 STAGE ocean finds" not in output:

@@ -21,13 +21,14 @@ with holdfast.open() as store:
 SCRIPT = f"""#!/bin/bash
 #SBATCH --nodes=4 --no-kill --requeue --open-mode=append
 [[ $SLURM_RESTART_COUNT || -z "{OLD}" ]] || export PATH={OLD}/bin:$PATH PYTHONPATH={OLD}/python
+export HOLDFAST_SNAPSHOT_EVERY=1800
 holdfast launch --requeue "$PYTHON" rank.py a
 holdfast launch --requeue "$PYTHON" rank.py b
 """
 AGE = "rm -f holdfast-1/{*.stage,comment,snapshots/*/{origin,owner,tenant}}; touch holdfast-1/earlier-snapshot;"
 output = play(
     f"""sbatch stages.sbatch; await test -e ready; {"" if CONTROL or OLD else AGE}
-    await grep -q FOUND slurm-1.out; scontrol requeue 1; release_requeued""",
+    await grep -q FOUND slurm-1.out; requeue_unsaved; release_requeued""",
     {"rank.py": RANK, "stages.sbatch": SCRIPT},
     ["KillWait=2"],
     timeout=90,

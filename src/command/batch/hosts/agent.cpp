@@ -1,5 +1,6 @@
 #include "command/batch/hosts/agent.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
@@ -13,6 +14,7 @@
 #include "base/checksum.h"
 #include "client/config/launcher.h"
 #include "command/batch/allocation.h"
+#include "command/batch/final_save.h"
 #include "command/batch/signal_relay.h"
 #include "command/system/process_tree.h"
 #include "command/system/say.h"
@@ -38,8 +40,10 @@ Variables variables_for_processes(const HostOrders& orders) {
 class Agent {
  public:
   Agent(Noticeboard board, const Orders& orders, const std::string& host)
-      : board_(std::move(board)), host_(host), period_(orders.period) {
+      : board_(std::move(board)), host_(host) {
     pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+    // logind may end a session by SIGTERM and SIGHUP together, and the ranks must live to be saved.
+    static_cast<void>(std::signal(SIGHUP, SIG_IGN));
     // The remote command's own output would block once its other end has gone silent.
     const std::filesystem::path log = board_.job_directory() / "launch.out";
     const Descriptor output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
@@ -72,7 +76,7 @@ class Agent {
         return code.has_value();
       });
       if (Clock::now() < next_look) continue;
-      next_look = Clock::now() + period_;
+      next_look = Clock::now() + kLookAtBoard;
       look_at_board();
     }
     tasks_.clear();
@@ -82,6 +86,8 @@ class Agent {
 
  private:
   using Clock = std::chrono::steady_clock;
+
+  static constexpr std::chrono::seconds kLookAtBoard{1};
 
   static bool is_any(uint32_t /*member*/, uint32_t /*attempt*/) { return true; }
 
@@ -98,6 +104,7 @@ class Agent {
     const bool is_cancelled = board_.is_raised(Noticeboard::kCancelled);
     if (is_cancelled && has_started_ && !board_.is_raised(Noticeboard::kSuperseded)) {
       terminate();
+      if (save_.look()) kill_at_ = Clock::now() + kTimeToEnd;
     } else if (is_cancelled || (!has_started_ && Clock::now() > began_ + 2 * kTimeToStart)) {
       kill_at_ = {};
     }
@@ -105,7 +112,7 @@ class Agent {
 
   const Noticeboard board_;
   const std::string host_;
-  const core::Duration period_;
+  SaveWatch save_{board_};
   const sigset_t signals_ = relayed_signals();
   const Clock::time_point began_ = Clock::now();
   std::list<Process> tasks_;
@@ -165,14 +172,16 @@ int hand_on(const Noticeboard& board, const HostOrders& orders) {
   if (!orders.resubmit.empty()) {
     const Launch submit{.command = orders.resubmit,
                         .environment = {orders.inherited.begin(), orders.inherited.end()},
-                        .hidden = {"HOLDFAST_"}};
+                        .hidden = {"HOLDFAST_"},
+                        .may_leave_processes = true};
+    absl::Cleanup take_back = [&] { board.lower(Noticeboard::kHandedOn); };
     Errand errand(submit);
     if (!errand.await()) {
-      board.lower(Noticeboard::kHandedOn);
       say("--resubmit {}: {}\n", errand.exit_code() ? "has failed" : "has not returned",
           errand.output());
       return 1;
     }
+    std::move(take_back).Cancel();
   }
   return board.raise(Noticeboard::kCancelled) || board.is_raised(Noticeboard::kCancelled) ? 0 : 1;
 }

@@ -4,7 +4,6 @@
 
 #include <array>
 #include <csignal>
-#include <thread>
 
 #include "client/config/launch_variables.h"
 #include "client/config/spare_cores.h"
@@ -12,8 +11,6 @@
 #include "command/batch/hosts/agent.h"
 #include "command/batch/hosts/hosts.h"
 #include "command/batch/hosts/runs.h"
-#include "command/batch/save_errands.h"
-#include "command/launcher/job_view.h"
 #include "command/system/say.h"
 #include "node/runtime/address.h"
 
@@ -21,11 +18,6 @@ namespace holdfast::tools {
 namespace {
 
 namespace fs = std::filesystem;
-
-// From the agents' look at the board until the seal, at most. PBS's default gives 10 s in all.
-constexpr core::Duration kLongestWaitForHolds = std::chrono::seconds(4);
-constexpr core::Duration kTimeAfterSignal = std::chrono::seconds(1);
-constexpr core::Duration kLookAtHolds = std::chrono::milliseconds(50);
 
 // Whoever starts a process sets these for it.
 bool is_of_one_host(const std::string& entry) {
@@ -89,7 +81,7 @@ class HostsAllocation final : public Allocation {
   [[nodiscard]] core::BatchJob job() const override { return run_->job(); }
   // The name is the user's own choice, and its folder has counted the runs.
   [[nodiscard]] JobToken token() const override {
-    return {.text = "job " + orders_.job, .is_of_earlier_run = run_->follows_a_start()};
+    return {.text = "job " + orders_.job, .shows_no_earlier_launch = !run_->follows_a_start()};
   }
   [[nodiscard]] NodeShares nodes() const override { return orders_.on_hosts.hosts; }
   [[nodiscard]] std::vector<std::string> gone() const override { return {}; }
@@ -125,7 +117,9 @@ class HostsAllocation final : public Allocation {
     }
   }
 
-  [[nodiscard]] bool has_start_failed() override { return !failed_hosts().empty(); }
+  [[nodiscard]] bool has_start_failed() override {
+    return !failed_hosts().empty() || board_->is_raised(Noticeboard::kCancelled);
+  }
 
   [[nodiscard]] std::optional<std::vector<std::string>> culprits(
       const std::vector<std::string>& suspects) override {
@@ -149,7 +143,8 @@ class HostsAllocation final : public Allocation {
   [[nodiscard]] std::optional<int> look_for_end(bool has_had_sigterm) override {
     // PBS gives notice only on this host, and kills the others once the script has ended.
     if (has_had_sigterm && orders_.on_hosts.saves_on_sigterm()) {
-      save_and_end();
+      if (board_->raise(Noticeboard::kCancelled))
+        board_->announce("the job is about to be killed, so it is saved and ended");
       return 128 + SIGTERM;
     }
     // If only this host is going down, the job must go on.
@@ -183,45 +178,6 @@ class HostsAllocation final : public Allocation {
 
  private:
   using Clock = std::chrono::steady_clock;
-
-  // Until each rank is held by its task, is down in the store, or stores nothing.
-  void await_holds(Clock::time_point latest) const {
-    std::set<uint32_t> awaited;
-    const Roster roster = board_->roster().value_or(Roster{});
-    for (const Slot& slot : roster.slots) awaited.insert(slot.ranks.begin(), slot.ranks.end());
-    for (auto next_view = Clock::now() + orders_.period; Clock::now() < latest;
-         std::this_thread::sleep_for(kLookAtHolds)) {
-      while (!awaited.empty() && board_->is_raised(Noticeboard::held_flag(*awaited.begin())))
-        awaited.erase(awaited.begin());
-      if (awaited.empty()) return;
-      if (Clock::now() < next_view) continue;
-      if (const core::ViewPtr view = view_of_job(board_->job_directory())) {
-        for (const core::Rank rank : view->suspended()) awaited.erase(view->number_of(rank));
-        const core::Numbering& numbering = view->numbering();
-        std::erase_if(awaited,
-                      [&](uint32_t rank) { return numbering.is_thin(numbering.in_store(rank)); });
-      }
-      next_view = Clock::now() + orders_.period / 2;
-    }
-    if (awaited.empty()) return;
-    board_->announce(fmt::format("rank {} is not known to be held for the save, which cannot wait",
-                                 *awaited.begin()));
-  }
-
-  // The seal fails the programs' writes, so all tasks must be holding their ranks by then.
-  void save_and_end() const {
-    std::ignore = board_->raise(Noticeboard::kRequeued);
-    if (board_->raise(Noticeboard::kCancelled)) {
-      board_->announce("the job is about to be killed, so it is saved and ended");
-      const auto latest = Clock::now() + orders_.period + kLongestWaitForHolds;
-      await_holds(latest);
-      std::this_thread::sleep_until(std::min(Clock::now() + kTimeAfterSignal, latest));
-      Errand save(hasty_save_command(*board_, orders_));
-      std::ignore = save.await(kTimeToEnd);
-      announce_hasty_save(*board_, save);
-    }
-    std::ignore = board_->raise(Noticeboard::kSaveEnded);
-  }
 
   [[nodiscard]] fs::path output_of(const std::string& host) const {
     return board_->path() / "remote" / host;

@@ -22,11 +22,13 @@ struct Preset {
   const char* remote = "";
   const char* mpi = "mpiexec --hosts {hosts} --ppn {tasks_per_node} -n {tasks}";
   const char* probe = "";  // If it is not `true` by way of `remote`.
-  bool ends_with_first_host = false;
+  // PBS ends a job over a minute after it has lost its first host, and Flux after 22 s.
+  core::Duration seals_without_first_host{};
 };
 
 Preset preset_of(const std::string& via) {
-  if (via == "pbs") return {.remote = "pbs_tmrsh {host}", .ends_with_first_host = true};
+  if (via == "pbs")
+    return {.remote = "pbs_tmrsh {host}", .seals_without_first_host = std::chrono::seconds(30)};
   if (via == "ssh") return {.remote = "ssh -o BatchMode=yes -o ConnectTimeout=20 {host} {command}"};
   if (via != "flux") return {};
   // Flux kills a job that loses a node, so each agent is a job. A probe must not wait for a core.
@@ -34,12 +36,7 @@ Preset preset_of(const std::string& via) {
               "flux run --nodes=1 --ntasks=1 --requires=host:{host} -o cpu-affinity=off -o pmi=off",
           .mpi = "flux run --nodes={nodes} --ntasks={tasks} --requires=host:{hosts}",
           .probe = "flux ping --count=1 {host}",
-          .ends_with_first_host = true};
-}
-
-core::Duration time_since_1970() {
-  return std::chrono::duration_cast<core::Duration>(
-      std::chrono::system_clock::now().time_since_epoch());
+          .seals_without_first_host = std::chrono::seconds(12)};
 }
 
 std::string ask_batch_system(const std::vector<std::string>& command, std::string_view instead) {
@@ -113,19 +110,46 @@ void note_frailty(const Orders& orders, std::string_view lack) {
   say("holdfast: {}\n", lack);
 }
 
-void ask_pbs(const Orders& orders, HostOrders& made) {
-  const std::string id = core::process_environment("PBS_JOBID");
-  const PbsJob job = parse_pbs_job(ask_batch_system({"qstat", "-f", id}, "--time-limit"));
-  if (!job.outlives_nodes) {
-    note_frailty(
-        orders,
-        "PBS will end this job if it loses a node; submit it with -W tolerate_node_failures=all");
-  }
+// A suspension stops the walltime's clock. PBS counts the time used only every two minutes.
+void take_limit_of_pbs(const PbsJob& job, HostOrders& made) {
+  constexpr std::chrono::minutes kLongestPoll{2};
   if (!job.time_limit) return;
   if (!job.began)
     throw std::invalid_argument("qstat does not say when the job began; give --time-limit");
   made.time_limit = *job.time_limit;
   made.ends_at = *job.began + *job.time_limit;
+  if (job.time_used) {
+    made.ends_at = std::max<core::Duration>(
+        made.ends_at, time_since_1970() + *job.time_limit - *job.time_used - kLongestPoll);
+  }
+}
+
+void take_limit_of_flux(const std::string& text, HostOrders& made) {
+  // It gives the largest number that it has if there is no limit.
+  constexpr double kNoLimit = 1e9;
+  double seconds = 0;
+  if (!absl::SimpleAtod(text, &seconds) || !(seconds >= 0)) {
+    throw std::invalid_argument(
+        fmt::format("`flux job timeleft` says {:?}; give --time-limit", text));
+  }
+  const bool is_first = made.time_limit == core::Duration{};
+  if (is_first && seconds >= kNoLimit) return;
+  const core::Duration began = is_first ? time_since_1970() : made.ends_at - made.time_limit;
+  made.ends_at = time_since_1970() +
+                 std::chrono::seconds(static_cast<int64_t>(std::clamp(seconds, 1.0, kNoLimit)));
+  made.time_limit = made.ends_at - began;
+}
+
+void ask_pbs(const Orders& orders, HostOrders& made) {
+  const std::string id = core::process_environment("PBS_JOBID");
+  made.limit_query = {"qstat", "-f", id};
+  const PbsJob job = parse_pbs_job(ask_batch_system(made.limit_query, "--time-limit"));
+  if (!job.outlives_nodes) {
+    note_frailty(
+        orders,
+        "PBS will end this job if it loses a node; submit it with -W tolerate_node_failures=all");
+  }
+  take_limit_of_pbs(job, made);
 }
 
 void ask_flux(const Orders& orders, HostOrders& made) {
@@ -136,20 +160,33 @@ void ask_flux(const Orders& orders, HostOrders& made) {
                  "Flux will end this job if it loses one of its routers; submit it with "
                  "--broker-opts=-Stbon.topo=kary:0");
   }
-  // It gives the largest number that it has if there is no limit.
-  constexpr double kNoLimit = 1e9;
-  const std::string text = ask_batch_system({"flux", "job", "timeleft"}, "--time-limit");
-  double seconds = 0;
-  if (!absl::SimpleAtod(text, &seconds) || !(seconds >= 0)) {
-    throw std::invalid_argument(
-        fmt::format("`flux job timeleft` says {:?}; give --time-limit", text));
+  made.limit_query = {"flux", "job", "timeleft"};
+  take_limit_of_flux(ask_batch_system(made.limit_query, "--time-limit"), made);
+}
+
+// Its job would be one of this job's own instance, and end with that.
+void refuse_nested_resubmission(const std::vector<std::string>& words) {
+  if (words.size() < 2 || std::filesystem::path(words[0]).filename() != "flux" ||
+      (words[1] != "batch" && words[1] != "submit")) {
+    return;
   }
-  if (seconds >= kNoLimit) return;
-  made.time_limit = std::chrono::seconds(std::max<int64_t>(1, static_cast<int64_t>(seconds)));
-  made.ends_at = time_since_1970() + made.time_limit;
+  throw std::invalid_argument(fmt::format(
+      "--resubmit would submit to this job's own Flux instance, which ends with it; use `flux "
+      "--parent {}`",
+      words[1]));
 }
 
 }  // namespace
+
+core::Duration time_since_1970() {
+  return std::chrono::duration_cast<core::Duration>(
+      std::chrono::system_clock::now().time_since_epoch());
+}
+
+void renew_time_limit(const std::string& answer, HostOrders& orders) {
+  orders.limit_query.front() == "qstat" ? take_limit_of_pbs(parse_pbs_job(answer), orders)
+                                        : take_limit_of_flux(answer, orders);
+}
 
 PbsJob parse_pbs_job(const std::string& output) {
   PbsJob job;
@@ -165,7 +202,7 @@ PbsJob parse_pbs_job(const std::string& output) {
       time.tm_isdst = -1;
       job.began = std::chrono::seconds(std::mktime(&time));
     }
-    if (name != "Resource_List.walltime") continue;
+    if (name != "Resource_List.walltime" && name != "resources_used.walltime") continue;
     int64_t seconds = 0;
     for (const auto part : absl::StrSplit(value, ':')) {
       uint32_t count = 0;
@@ -175,7 +212,8 @@ PbsJob parse_pbs_job(const std::string& output) {
       }
       seconds = 60 * seconds + count;
     }
-    job.time_limit = std::chrono::seconds(seconds);
+    (name == "Resource_List.walltime" ? job.time_limit : job.time_used) =
+        std::chrono::seconds(seconds);
   }
   return job;
 }
@@ -190,7 +228,9 @@ HostOrders read_host_options(const HostOptions& options, const Orders& orders) {
       .probe = split_words(preset.probe),
       .resubmit = split_words(options.resubmit),
       .routes_mpi = options.mpi.empty() && options.via != "flux",
-      .ends_with_first_host = preset.ends_with_first_host};
+      .ends_with_first_host = preset.seals_without_first_host > core::Duration{},
+      .seals_without_first_host = preset.seals_without_first_host};
+  if (options.via == "flux") refuse_nested_resubmission(made.resubmit);
   if (made.probe.empty()) made.probe = fill_in(made.remote, {}, {"true"});
   if (options.time_limit > core::Duration{}) {
     made.time_limit = options.time_limit;

@@ -22,10 +22,16 @@ HostOrders read_host_options(const HostOptions& options, const Orders& orders);
 
 // What `qstat -f` says of a job.
 struct PbsJob {
+  std::optional<core::Duration> time_used;
   std::optional<core::Duration> time_limit;
   std::optional<core::Duration> began;  // Since 1970.
   bool outlives_nodes = false;
 };
 PbsJob parse_pbs_job(const std::string& output);
+
+// Takes what HostOrders::limit_query has printed. Throws std::invalid_argument if that is unclear.
+void renew_time_limit(const std::string& answer, HostOrders& orders);
+
+core::Duration time_since_1970();
 
 }  // namespace holdfast::tools

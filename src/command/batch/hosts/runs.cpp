@@ -9,6 +9,7 @@
 #include "client/policy/tenancy.h"
 #include "command/batch/allocation.h"
 #include "command/batch/dispatch.h"
+#include "command/batch/final_save.h"
 #include "command/batch/hosts/commands.h"
 #include "node/guest/attach.h"
 #include "snapshot/series_entries.h"
@@ -28,6 +29,11 @@ fs::path folder_of_runs(const fs::path& home, const std::string& name) {
         name));
   }
   return home / ("holdfast-" + name) / "runs";
+}
+
+// For a run that may have no board yet.
+fs::path cancel_mark(const fs::path& folder, uint32_t run) {
+  return folder / fmt::format("{}.cancelled", run);
 }
 
 uint32_t last_run_in(const fs::path& folder) {
@@ -108,6 +114,7 @@ NamedRun::NamedRun(const fs::path& home, const std::string& name)
   if (job_.run == 1) refuse_traces_of_runs(folder_, name);
   create_directories(folder_);
   const fs::path own = folder_ / std::to_string(job_.run);
+  remove(cancel_mark(folder_, job_.run));  // Of a launch that was refused.
   // Of two launches at once, either the earlier finds this file, or this one finds its board.
   create_file(own);
   try {
@@ -122,6 +129,8 @@ NamedRun::NamedRun(const fs::path& home, const std::string& name)
 
 void NamedRun::note_board(const Noticeboard& board) const {
   replace_file(folder_ / std::to_string(job_.run), board.path().native());
+  if (exists_afresh(cancel_mark(folder_, job_.run)))
+    throw std::runtime_error("the job has been cancelled");
   if (last_run_in(folder_) == job_.run) return;
   throw std::runtime_error(fmt::format("another launch of job {} has begun meanwhile", job_.id));
 }
@@ -129,11 +138,13 @@ void NamedRun::note_board(const Noticeboard& board) const {
 bool await_silence(const Noticeboard& board, core::Duration patience) {
   const std::optional<Orders> orders = board.orders();
   if (!orders) return true;
-  const auto deadline = std::chrono::steady_clock::now() + patience;
+  auto deadline = std::chrono::steady_clock::now() + patience;
+  SaveWatch save(board);
   for (std::map<std::string, uint64_t> last = beats_on(board, *orders);;) {
     std::this_thread::sleep_for(kRoundsToJudge * orders->period);
     std::map<std::string, uint64_t> now = beats_on(board, *orders);
     if (now == last) return true;
+    if (save.look()) deadline = std::chrono::steady_clock::now() + patience;
     if (std::chrono::steady_clock::now() >= deadline) return false;
     last = std::move(now);
   }
@@ -141,15 +152,25 @@ bool await_silence(const Noticeboard& board, core::Duration patience) {
 
 void cancel_job(const fs::path& home, const std::string& name) {
   const fs::path folder = folder_of_runs(home, name);
-  const std::optional<Noticeboard> board = last_board_in(folder, last_run_in(folder));
-  if (!board) {
+  const uint32_t run = last_run_in(folder);
+  if (run == 0) {
     throw std::invalid_argument(
         fmt::format("no job named {} has run in {:?}", name, home.native()));
   }
+  // Either that run finds the mark, or this finds its board.
+  write_file(cancel_mark(folder, run), "");
+  const std::optional<Noticeboard> board = last_board_in(folder, run);
+  if (!board) return;
+  const bool had_ended = board->is_raised(Noticeboard::kSaveEnded);
   if (board->raise(Noticeboard::kCancelled)) board->announce("the job has been cancelled");
-  if (!await_silence(*board, 2 * kTimeToEnd)) {
-    throw std::runtime_error(fmt::format("job {} has yet to end; see {:?}", name,
-                                         (board->job_directory() / "launch.out").native()));
+  const fs::path log = board->job_directory() / "launch.out";
+  if (!await_silence(*board, 2 * kTimeToEnd))
+    throw std::runtime_error(fmt::format("job {} has yet to end; see {:?}", name, log.native()));
+  const bool is_saved =
+      board->is_raised(Noticeboard::kSaveEnded) && !board->is_raised(Noticeboard::kSaveFailed);
+  if (!had_ended && has_final_save_begun(*board) && !is_saved) {
+    throw std::runtime_error(
+        fmt::format("job {} has ended, but could not be saved; see {:?}", name, log.native()));
   }
 }
 

@@ -16,7 +16,7 @@ class NamedRun {
   [[nodiscard]] const core::BatchJob& job() const { return job_; }
   // Whether an earlier run got as far as to start anything.
   [[nodiscard]] bool follows_a_start() const { return follows_a_start_; }
-  // Call it before anything is started. Throws if a later run has begun.
+  // Call it before anything is started. Throws if it is cancelled, or a later run has begun.
   void note_board(const Noticeboard& board) const;
 
  private:
@@ -25,10 +25,11 @@ class NamedRun {
   bool follows_a_start_ = false;
 };
 
-// Whether no node has reported for a few periods, before the time was up.
+// Whether no node has reported for a few periods, before the time was up. That time stands still
+// while the job is being saved.
 bool await_silence(const Noticeboard& board, core::Duration patience);
 
-// Tells the job's agents to end their tasks, and waits for that. Throws if they do not.
+// Tells the job's agents to save it and end their tasks, and waits for that. Throws if they do not.
 void cancel_job(const std::filesystem::path& home, const std::string& name);
 
 }  // namespace holdfast::tools

@@ -1,0 +1,7 @@
+"""SIGINT to `launch` loses the writes since the last snapshot."""
+
+# Needs: slurm.
+
+from ended_job import end_by
+
+end_by("scancel --batch --signal=INT 1")
