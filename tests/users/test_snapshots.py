@@ -215,9 +215,16 @@ class AllRanksDie(Test):
         return shell(*command, cwd=self.scratch, **options)
 
     def test_the_job_resumes_from_its_snapshot_each_time(self):
-        output = self.run_job(env={"HOLDFAST_SNAPSHOT_DIR": self.scratch / "series"})
+        series = {"HOLDFAST_SNAPSHOT_DIR": self.scratch / "series"}
+        output = self.run_job(env={**series, "HOLDFAST_SNAPSHOT_EVERY": 1800})
+        self.assertEqual(output.count("may be missing"), 2, output)
         self.assertEqual(output.count("all ranks had died"), 2, output)
         self.assertEqual(output.count("found 3 results"), 3, output)
+
+    def test_without_consent_it_fails_and_names_the_snapshot(self):
+        output = self.run_job(env={"HOLDFAST_SNAPSHOT_DIR": self.scratch / "series"}, code=1)
+        self.assertIn('snapshot-000001" may lack writes', output)
+        self.assertNotIn("found", output)
 
     def test_with_no_snapshot_it_fails(self):
         output = self.run_job(code=1)

@@ -29,7 +29,7 @@ for step in $(seq $((${done:-0} + 1)) 6); do
 done
 """
 output = play(
-    f"""HOLDFAST_SNAPSHOT_DIR=$PWD/saved sbatch --nodes=3 job.sbatch --members 3 --respawn bash member.sh
+    f"""HOLDFAST_SNAPSHOT_DIR=$PWD/saved HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes=3 job.sbatch --members 3 --respawn bash member.sh
     await test -e at3-0 -a -e at3-1 -a -e at3-2
     holdfast snapshot --dir holdfast-1; touch saved-2
     await test -e at5-0 -a -e at5-1 -a -e at5-2

@@ -20,7 +20,7 @@ with holdfast.open(retry_for=30) as store:
 """
 output = play(
     f"""ulimit -c 0; export HOLDFAST_TIMEOUT=15
-    sbatch --nodes={7 if CONTROL else 6} job.sbatch --spares {int(CONTROL)} --respawn --requeue $PYTHON model.py
+    HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes={7 if CONTROL else 6} job.sbatch --spares {int(CONTROL)} --respawn --requeue $PYTHON model.py
     await test -e ready-5-0; export HOLDFAST_DIR=holdfast-1
     holdfast put state saved; holdfast drain n5; holdfast snapshot
     {"await test -e ready-5-1" if CONTROL else "await grep -q 'no spare is ready' slurm-1.out"}

@@ -28,7 +28,7 @@ def scenario(place):
     def crashes():
         return min((len(f.read_text()) for f in Path(place.root).glob("crashes*")), default=0)
 
-    job = place.run(6, RANK, "--respawn", **place.saving())
+    job = place.run(6, RANK, "--respawn", **place.saving(snapshot_every=1800))
     until(lambda: place.has("open"), "the job to start")
     assert place.tool("snapshot")[0] == 0
     place.touch("go")

@@ -18,7 +18,7 @@ store.close()
 print("RESUMED", rank, flush=True)
 """
 output = play(
-    f"""sbatch --nodes=7 job.sbatch --spares 1 --respawn "$PYTHON" rank.py; await test -e left; sleep 3
+    f"""HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes=7 job.sbatch --spares 1 --respawn "$PYTHON" rank.py; await test -e left; sleep 3
     holdfast snapshot --dir holdfast-1
     {"" if CONTROL else "power_off n5; scontrol update nodename=n5 state=down reason=off;"} sleep 9; touch die""",
     {"rank.py": RANK},

@@ -19,7 +19,7 @@ with holdfast.open(retry_for=30) as store:
         os._exit(9)
 """
 output = play(
-    f"""HOLDFAST_TIMEOUT=40 sbatch --nodes=5 --ntasks-per-node=2 job.sbatch --spares 1 --respawn --lost-after 3 $PYTHON model.py
+    f"""HOLDFAST_TIMEOUT=40 HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes=5 --ntasks-per-node=2 job.sbatch --spares 1 --respawn --lost-after 3 $PYTHON model.py
     await test -e ready-4; export HOLDFAST_DIR=holdfast-1
     holdfast put state saved; holdfast snapshot; sleep 2
     {"" if CONTROL else "touch kill;"} sleep 6; touch crash

@@ -23,7 +23,7 @@ else:
     os._exit(9)
 """
 output = play(
-    """sbatch --nodes=4 --ntasks-per-node=2 job.sbatch --respawn $PYTHON model.py
+    """HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes=4 --ntasks-per-node=2 job.sbatch --respawn $PYTHON model.py
     await test -e task; holdfast snapshot --dir holdfast-1; sleep 5; touch crash""",
     {"model.py": f"KILL = {not CONTROL}" + MODEL},
     ["KillWait=1"],

@@ -24,7 +24,7 @@ os._exit({0 if CONTROL else 9} if rank == "0" else 9)
 
 
 def scenario(place):
-    job = place.run(3, RANK, "--respawn", **place.saving())
+    job = place.run(3, RANK, "--respawn", **place.saving(snapshot_every=1800))
     until(lambda: all(place.has(f"open{rank}") for rank in range(3)), "the job to start")
     assert place.tool("snapshot")[0] == 0
     place.touch("go")

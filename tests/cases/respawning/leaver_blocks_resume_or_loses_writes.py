@@ -36,7 +36,7 @@ def play(place, closes_first):
     for folder in (flags, place.saved):
         shutil.rmtree(folder, ignore_errors=True)
     flags.mkdir()
-    job = place.run(8, RANK, "--respawn", **place.saving())
+    job = place.run(8, RANK, "--respawn", **place.saving(snapshot_every=1800))
     until((flags / "left.0").exists, "rank 0 to leave")
     assert place.tool("snapshot")[0] == 0
     (flags / "saved").touch()

@@ -24,7 +24,7 @@ while not os.path.exists("crash"): time.sleep(0.05)
 os._exit(9)
 """
 output = play(
-    """sbatch --nodes=4 --ntasks-per-node=2 job.sbatch --respawn $PYTHON model.py; await test -e left
+    """HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes=4 --ntasks-per-node=2 job.sbatch --respawn $PYTHON model.py; await test -e left
     export HOLDFAST_DIR=holdfast-1; holdfast put state saved; holdfast snapshot; touch crash
     end=$((SECONDS + 50)); await eval 'job_has_ended || ((SECONDS > end))'; scancel 1 || true""",
     {"model.py": MODEL},

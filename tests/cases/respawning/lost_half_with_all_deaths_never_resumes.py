@@ -17,7 +17,7 @@ with holdfast.open(retry_for=30) as store:
         os._exit(9)
 """
 output = play(
-    f"""HOLDFAST_TIMEOUT=70 sbatch --nodes=6 job.sbatch --spares 2 --respawn --requeue --lost-after 3 $PYTHON model.py
+    f"""HOLDFAST_TIMEOUT=70 HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes=6 job.sbatch --spares 2 --respawn --requeue --lost-after 3 $PYTHON model.py
     await test -e ready-3; export HOLDFAST_DIR=holdfast-1
     holdfast put state saved; holdfast snapshot; sleep 3
     ip link set n2 nomaster; ip link set n3 nomaster

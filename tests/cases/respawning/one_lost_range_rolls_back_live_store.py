@@ -19,7 +19,7 @@ def scenario(place):
     job = place.start(
         [HOLDFAST, "run", "--respawn", "--nodes", str(NODES), "--nodes-per-domain", "2", "--"]
         + ["sh", "-c", f"echo $$ >$ROOT/pid.$HOLDFAST_RANK; exec {HOLDFAST} serve"],
-        **place.saving(copies=3),
+        **place.saving(copies=3, snapshot_every=1800),
     )
 
     def pid(rank):

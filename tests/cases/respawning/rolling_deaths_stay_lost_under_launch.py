@@ -29,7 +29,7 @@ from seatless import is_mended_by_recover
 if is_mended_by_recover(open("status.txt").read(), 500, "holdfast-1"): print("SERVES")
 """
 output = play(
-    """sbatch --nodes=6 job.sbatch --respawn holdfast serve; export HOLDFAST_DIR=holdfast-1
+    """HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes=6 job.sbatch --respawn holdfast serve; export HOLDFAST_DIR=holdfast-1
     await test -d holdfast-1; "$PYTHON" killer.py; end=$((SECONDS + 40))
     await eval '((SECONDS > end)) || holdfast status >status.txt 2>&1'; cat status.txt
     holdfast status >/dev/null && echo SERVES || "$PYTHON" mender.py; scancel 1""",

@@ -19,7 +19,7 @@ store.close()
 print("RESUMED", rank, flush=True)
 """
 output = play(
-    """sbatch --nodes=7 --ntasks-per-node=2 job.sbatch --spares 1 --respawn "$PYTHON" rank.py
+    """HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes=7 --ntasks-per-node=2 job.sbatch --spares 1 --respawn "$PYTHON" rank.py
     await test -e left7; sleep 4; holdfast snapshot --dir holdfast-1
     power_off n3; touch die; scontrol update nodename=n3 state=down reason=off""",
     {"rank.py": RANK},

@@ -21,7 +21,7 @@ os.kill(os.getpid(), 9)
 
 
 def scenario(place):
-    job = place.run(6, RANK, "--respawn", **place.saving())
+    job = place.run(6, RANK, "--respawn", **place.saving(snapshot_every=1800))
     until(lambda: place.has("left"), "rank 5 to leave")
     assert place.tool("snapshot")[0] == 0
     place.touch("die")

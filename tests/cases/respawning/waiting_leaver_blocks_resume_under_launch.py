@@ -23,7 +23,7 @@ while not (store.get("work/0") and store.get("work/3")): time.sleep(0.05)
 print("HAS ALL", flush=True); store.close()
 """
 output = play(
-    """sbatch --nodes=4 --ntasks-per-node=2 job.sbatch --respawn $PYTHON model.py; await test -e left0
+    """HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes=4 --ntasks-per-node=2 job.sbatch --respawn $PYTHON model.py; await test -e left0
     holdfast snapshot --dir holdfast-1; touch saved; await test -e left3; touch crash
     end=$((SECONDS + 40)); await eval 'job_has_ended || ((SECONDS > end))'; scancel 1 || true""",
     {"model.py": MODEL},

@@ -28,7 +28,7 @@ with holdfast.open(retry_for=60) as store:
 
 
 def scenario(place):
-    job = place.run(3, JOB, "--respawn", **place.saving())
+    job = place.run(3, JOB, "--respawn", **place.saving(snapshot_every=1800))
     until(lambda: job.output().count("PID ") == 3, "both snapshots")
     pids = re.findall(r"PID (\d+)", job.output())
     for number in (signal.SIGSTOP, signal.SIGKILL):

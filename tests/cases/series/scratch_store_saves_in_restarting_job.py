@@ -33,7 +33,7 @@ with holdfast.open(rank=0, size=1, address="127.0.0.1") as scratch:
 
 
 def scenario(place):
-    job = place.run(3, RANK, "--respawn", **place.saving())
+    job = place.run(3, RANK, "--respawn", **place.saving(snapshot_every=1800))
     until(lambda: place.has("up"), "the job")
     assert place.tool("snapshot")[0] == 0
     guest = place.start(place.python(GUEST), **place.saving())

@@ -15,7 +15,7 @@ def start_saved_job(place, nodes, blocks):
     job = place.start(
         [HOLDFAST, "run", "--respawn", "--nodes", str(nodes), "--nodes-per-domain", "2", "--"]
         + ["sh", "-c", f"echo $$ >$ROOT/pid.$HOLDFAST_RANK; exec {HOLDFAST} serve"],
-        **place.saving(timeout=5),
+        **place.saving(timeout=5, snapshot_every=1800),
     )
     with holdfast.attach(dir=place.dir, retry_for=20, timeout=20) as store:
         for index in range(blocks):
