@@ -344,10 +344,10 @@ TEST_F(Cron, AnInterruptedRunResumesOnlyFromItsOwnWork) {
 }
 
 TEST_F(Cron, InterruptedWorkWaitsForTheNextRunThatReachesALaunch) {
-  const uint64_t own = seal(launch());
+  seal(launch());
   script.requeue();
   script.requeue();
-  EXPECT_EQ(seal(launch()), own);
+  EXPECT_EQ(seal(launch()), 1);
 }
 
 TEST_F(Cron, ARefusedRunHasEndedToo) {

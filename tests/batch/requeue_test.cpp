@@ -11,11 +11,22 @@ class Requeue : public testing::Test {
   using Variables = FakeScript::Variables;
 
   // These tests are of which snapshot is whose, so their launches may go back to any.
-  Variables named(const std::string& name, const Variables& settings = {}) {
-    return script.launch({.command = {"model"}, .stage = name, .requeues = true}, settings);
+  // The ranks do not get that period, as it would make every store save itself.
+  Variables launch(const Orders& orders, const Variables& settings = {}) {
+    Variables ranks = script.launch(orders, with_consent(settings));
+    ranks.erase("HOLDFAST_SNAPSHOT_EVERY");
+    if (script.step(settings).at("HOLDFAST_SNAPSHOT_DIR").empty())
+      ranks["HOLDFAST_SNAPSHOT_DIR"] = "";
+    return ranks;
   }
-  Variables unnamed(const std::string& program) {
-    return script.launch({.command = {program}, .requeues = true});
+  Variables named(const std::string& name, const Variables& settings = {}) {
+    return launch({.command = {"model"}, .stage = name}, settings);
+  }
+  Variables unnamed(const std::string& program) { return launch({.command = {program}}); }
+
+  static Variables with_consent(Variables variables) {
+    variables["HOLDFAST_SNAPSHOT_EVERY"] = "1800";
+    return variables;
   }
 
   // Opens a store and saves it. Returns the number of the snapshot that it began with, or 0.
@@ -26,7 +37,7 @@ class Requeue : public testing::Test {
   }
 
   uint64_t restart_without_record(const Variables& variables, const std::string& dir = "") {
-    return script.open(variables, dir, core::DeadJob{}).source();
+    return script.open(with_consent(variables), dir, core::DeadJob{}).source();
   }
 
   static Variables without(Variables variables, std::initializer_list<const char*> names) {
@@ -319,11 +330,11 @@ TEST_F(Requeue, StagesResumeFromSnapshotsThatPredateOwners) {
 }
 
 TEST_F(Requeue, AScriptThatEndsInExecResumesAcrossTheUpgradeInAnyDirectory) {
-  Orders orders{.command = {"model"}, .requeues = true};
+  Orders orders{.command = {"model"}};
   orders.is_script = true;
-  run(script.launch(orders), "own");
+  run(launch(orders), "own");
   requeue_across_upgrade();
-  EXPECT_EQ(run(script.launch(orders), "own"), 1);
+  EXPECT_EQ(run(launch(orders), "own"), 1);
 }
 
 TEST_F(Requeue, AStoreInItsOwnDirectoryThatNothingTiesToItsLaunchIsRefused) {
@@ -386,7 +397,7 @@ TEST_F(Requeue, WrappedRanksThatOutliveTheirLaunchsMarkLoseNothing) {
   const Variables ranks = FakeScript::wrapped(named("model"));
   run(ranks);
   script.requeue();
-  const FakeScript::Store restarted = script.open(ranks, "", core::DeadJob{});
+  const FakeScript::Store restarted = script.open(with_consent(ranks), "", core::DeadJob{});
   EXPECT_EQ(restarted.source(), 1);
   FakeScript::save(restarted);
   EXPECT_EQ(run(FakeScript::wrapped(named("model"))), 2);

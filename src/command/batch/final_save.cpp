@@ -46,15 +46,21 @@ class SaversTurn {
       for (; !done.stop_requested(); std::this_thread::sleep_for(kSaversBeat))
         board_.touch(Noticeboard::kSaving);
     });
+    // On the side, as it may wait for the file system.
+    const std::jthread tell([this] { board_.announce("saving the job as it ends"); });
     bool is_saved = false;
+    Clock::time_point began = Clock::now();
     try {
       if (turn == 0) orders_.is_under_slurm() ? await_handlers(handlers) : await_holds();
+      began = Clock::now();
       is_saved = save();
     } catch (const std::exception& error) {
       announce_failure(error.what());
     }
-    // The fault may be this node's.
-    if (stop_.stop_requested() || (!is_saved && turn + 1 < kMostTurns)) return;
+    // The fault may be this node's. But a save that has failed slowly has had its retries.
+    const bool passes_turn =
+        !is_saved && turn + 1 < kMostTurns && Clock::now() < began + kSaveIsGivenUpAfter;
+    if (stop_.stop_requested() || passes_turn) return;
     if (!is_saved) std::ignore = board_.raise(Noticeboard::kSaveFailed);
     // While the ranks are held, or the script could take their end for the job's.
     if (orders_.is_under_slurm() && board_.is_raised(Noticeboard::kHandedOn) &&

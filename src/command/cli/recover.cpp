@@ -14,6 +14,8 @@
 #include "command/cli/command.h"
 #include "command/cli/guest.h"
 #include "command/cli/replaced_member.h"
+#include "command/launcher/job_end.h"
+#include "command/system/say.h"
 #include "command/system/shown.h"
 #include "node/directory/answering_ranks.h"
 #include "node/directory/directory.h"
@@ -341,6 +343,13 @@ void check_all_serve(const Arguments& arguments, const core::View& view) {
   }
 }
 
+// Its ranges will never serve again, so all that counts is its last snapshot.
+void check_closed_job(const Arguments& arguments, const core::View& view) {
+  tools::say("holdfast: the job has closed, as all its remaining ranks had finished\n");
+  const std::string unsaved = tools::why_unsaved(arguments.guest.dir, view);
+  if (!unsaved.empty()) throw std::runtime_error(unsaved);
+}
+
 int recover(const Arguments& arguments) {
   if (arguments.dead.empty() && arguments.dead_ranks.empty() && !arguments.reset_lost) {
     throw std::invalid_argument("say what to do, with --dead, --dead-ranks or --reset-lost");
@@ -378,6 +387,7 @@ int recover(const Arguments& arguments) {
   report(arguments, recovery, *before, *after, blocks);
   if (blocks.erased > 0) announce_erasures(*job, recovery);
   check_all_serve(arguments, *after);
+  if (after->closing()) check_closed_job(arguments, *after);
   check_blocks(arguments, blocks, *after);
   return 0;
 }

@@ -7,6 +7,7 @@
 #include "command/launcher/dead_store.h"
 #include "command/launcher/job.h"
 #include "command/launcher/job_notes.h"
+#include "command/launcher/job_stop.h"
 #include "command/launcher/nesting.h"
 #include "command/launcher/own_stores.h"
 #include "command/launcher/respawn.h"
@@ -24,10 +25,8 @@ namespace holdfast::cli::run_command {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 
 constexpr int kSignalExitBase = 128;  // As shells report a death by signal.
-constexpr auto kTimeToStop = 5s;
 
 int shell_code(const tools::Exit& exit) {
   return exit.signal != 0 ? kSignalExitBase + exit.signal : exit.code;
@@ -251,15 +250,6 @@ class RankWatch {
   bool has_failed_ = false;
 };
 
-// Passes the signal on, and leaves the ranks a moment to act on it unless another one comes.
-int stop(tools::Job& job, tools::Interrupts& interrupts, int signal) {
-  job.signal_all(signal);
-  job.signal_all(SIGCONT);
-  const auto deadline = Clock::now() + kTimeToStop;
-  while (job.running() > 0 && Clock::now() < deadline && interrupts.take() == 0) job.reap(20ms);
-  return kSignalExitBase + signal;
-}
-
 struct Arguments {
   tools::JobOptions options{.shape = {.nodes = 6}};
   bool quiet = false;
@@ -298,7 +288,10 @@ int run(const Arguments& arguments) {
   }
   RankWatch ranks(job, start, own, options.shape.ranks(), respawns);
   while (ranks.is_any_left()) {
-    if (const int signal = interrupts.take()) return stop(job, interrupts, signal);
+    if (const int signal = interrupts.take()) {
+      tools::stop_job(job, own, interrupts, signal);
+      return kSignalExitBase + signal;
+    }
     ranks.take_turn();
   }
   return ranks.exit_code();

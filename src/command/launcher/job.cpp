@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <cstring>
+#include <set>
 #include <thread>
 
 #include "client/config/launch_variables.h"
 #include "client/config/storers.h"
+#include "command/system/process_tree.h"
 #include "node/directory/directory.h"
 #include "node/directory/launcher_marks.h"
 
@@ -109,6 +112,17 @@ void Job::signal(Rank rank, int number) {
 
 void Job::signal_all(int number) {
   for (const auto& [rank, process] : processes_) process.signal(number);
+}
+
+bool Job::has_any_process() const {
+  std::set<pid_t> groups;
+  for (const auto& [rank, process] : processes_) {
+    if (!has_ended(P_PID, process.id())) return true;
+    groups.insert(process.id());
+  }
+  return std::ranges::any_of(all_processes(), [&](const Kin& kin) {
+    return groups.contains(kin.group) && !thread_has_ended(kin.id);
+  });
 }
 
 void Job::restart(Rank rank) {

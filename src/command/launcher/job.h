@@ -71,6 +71,8 @@ class Job {
   std::vector<Exit> reap(core::Duration timeout);
   [[nodiscard]] bool is_local(core::Rank rank) const { return starts_.contains(rank); }
   [[nodiscard]] size_t running() const { return processes_.size(); }
+  // Whether any of those has yet to end, or has left a process in its group.
+  [[nodiscard]] bool has_any_process() const;
   [[nodiscard]] const std::filesystem::path& directory() const { return options_.directory; }
   [[nodiscard]] const Shape& shape() const { return options_.shape; }
 
