@@ -41,7 +41,7 @@ class SaversTurn {
       : board_(board), orders_(orders), roster_(std::move(roster)), stop_(std::move(stop)) {}
 
   void take(uint32_t turn, FinalSave::Handlers handlers) {
-    std::ignore = board_.raise(Noticeboard::kSaving);
+    if (!board_.is_raised(Noticeboard::kSaving)) std::ignore = board_.raise(Noticeboard::kSaving);
     const std::jthread beat([this](const std::stop_token& done) {
       for (; !done.stop_requested(); std::this_thread::sleep_for(kSaversBeat))
         board_.touch(Noticeboard::kSaving);
@@ -236,13 +236,13 @@ bool FinalSave::follow(const Roster* roster, Handlers handlers) {
   const bool is_due = next_turn_ == 0 || watch_.has_been_silent_for(kSaverIsLostAfter);
   if (roster != nullptr && is_due && next_turn_ < kMostTurns) {
     const uint32_t turn = next_turn_++;
-    watch_.start_over();
     // In a directory with no room, it is better that several save than none.
     if (board_.raise(flag_of_turn(turn)) || !board_.is_raised(flag_of_turn(turn))) {
       saver_ = std::jthread([this, turn, handlers, own = *roster](const std::stop_token& stop) {
         SaversTurn(board_, orders_, own, stop).take(turn, handlers);
       });
     }
+    watch_.start_over();
   }
   return !watch_.is_given_up();
 }

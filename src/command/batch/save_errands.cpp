@@ -69,7 +69,7 @@ void SaveErrands::ask(Wish wish) {
 }
 
 void SaveErrands::requeue_unsaved(std::string reason) {
-  if (is_requeueing() || step_ == Step::kEndingRanks) return;
+  if (step_ != Step::kSaving) return;
   wish_ = {"", std::move(reason), true};
   failures_ = kSavesBeforeRequeue;
   start_requeue();

@@ -525,11 +525,10 @@ bool Supervisor::run_round() {
   };
   for (const std::string& line : lines) board_.announce(line);
   stop_servers_after_members(evidence);
-  if (roster_.needs_nodes && !needed_nodes && roster_.members.empty()) {
-    evidence.store.is_running
-        ? saves_.ask({"as a lost node's ranks cannot restart", "no spare is left", true})
-        : saves_.requeue_unsaved(
-              "all ranks have died, and no spare is left for those of a lost node");
+  if (roster_.needs_nodes && roster_.members.empty() && !evidence.store.is_running) {
+    saves_.requeue_unsaved("all ranks have died, and no spare is left for those of a lost node");
+  } else if (roster_.needs_nodes && !needed_nodes && roster_.members.empty()) {
+    saves_.ask({"as a lost node's ranks cannot restart", "no spare is left", true});
   } else if (roster_.needs_nodes && !needed_nodes) {
     saves_.ask({"as a member cannot restart",
                 evidence.can_start_steps ? "no spare is left" : "the step manager is lost", true});

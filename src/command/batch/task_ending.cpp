@@ -47,21 +47,21 @@ void NodeTask::take_sigterm() {
   const std::optional<JobStatus> status = ask_slurm_in_hold();
   if (!status || (status->state == "RUNNING" && !status->is_preempted)) return;
   is_terminated_ = true;
-  // Slurm fails a job whose script is killed with the batch node, and then signals its tasks.
-  if (status->has_lost_script() && orders_.restart_count < kMostRequeues &&
-      board_.raise(Noticeboard::kRequeued)) {
-    requeue_.emplace(scheduler_->requeue_command(board_));
-  }
+  signals_.prolong_hold();
   if (status->state == "RUNNING") {
     static_cast<void>(board_.raise(Noticeboard::kInGraceTime));
   } else {
     board_.lower(Noticeboard::kInGraceTime);
   }
-  // Its other nodes may not see the flag, if the directory has no room for it.
+  // Before the requeue's flag, as the other nodes hold their ranks only so long without it.
   static_cast<void>(board_.raise(Noticeboard::kSaving));
   is_save_due_ = true;
-  if (requeue_)
+  // Slurm fails a job whose script is killed with the batch node, and then signals its tasks.
+  if (status->has_lost_script() && orders_.restart_count < kMostRequeues &&
+      board_.raise(Noticeboard::kRequeued)) {
+    requeue_.emplace(scheduler_->requeue_command(board_));
     board_.announce("Slurm has ended the job with its batch script; requeueing the job");
+  }
   if (!std::filesystem::exists(orders_.exit.file)) record_exit(orders_.exit, false);
   if (requeue_ && roster_->exit_code) requeue_->await();  // No hold keeps this task for it.
 }

@@ -25,7 +25,7 @@ with holdfast.open(retry_for=30) as store:
 """
 MOVE = "holdfast drain n3; await grep -q 'restarting rank 3' holdfast-1/launch.out; sleep 3"
 output = play(
-    f"""sbatch --nodes=7 job.sbatch --spares 1 --respawn $PYTHON model.py
+    f"""HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes=7 job.sbatch --spares 1 --respawn $PYTHON model.py
     await test -e ready; export HOLDFAST_DIR=holdfast-1; sleep 4
     {"" if CONTROL else MOVE}
     holdfast snapshot; touch leave; sleep 3; touch crash

@@ -3,6 +3,7 @@
 # Needs: slurm.
 # Rank 1 reaches the bad step first, and its restart rejoins before the others die. It is not a restart
 # that waits, and it is not ended as stranded either, as the missing rank was never restarted.
+# A file is in the way of later saves, or the job would be requeued before its ranks die.
 # In the control all die at once.
 
 from slurm import CONTROL, give_up, play, verdict
@@ -18,7 +19,8 @@ with holdfast.open(retry_for=300) as store:
 output = play(
     f"""sbatch --nodes=6 job.sbatch --respawn --requeue $PYTHON model.py
     await test -e ready-5-0; export HOLDFAST_DIR=holdfast-1
-    holdfast put state saved; holdfast drain n5; holdfast snapshot; power_off n5
+    holdfast put state saved; holdfast snapshot; mv holdfast-1/snapshots kept; touch holdfast-1/snapshots
+    holdfast drain n5; power_off n5
     await grep -q 'no spare is ready' slurm-1.out
     {"" if CONTROL else "touch crash-1; await test -e ready-1-1"}
     touch crash-{{0..4}}; end=$((SECONDS + 45))
