@@ -20,7 +20,7 @@ options=()
 [[ $action != build ]] || options+=(-DHOLDFAST_BENCHMARKS=ON)
 [[ $action != test ]] || options+=(-DHOLDFAST_TESTS=ON)
 cmake -B build --log-level=WARNING "${options[@]}"
-cmake --build build --parallel "$(nproc)"
+cmake --build build --parallel "$(packaging/count-compilers)"
 
 case $action in
   demo) exec build/bin/holdfast demo "$@" ;;

@@ -44,7 +44,8 @@ def _build(folder: Path) -> Path:
         "HOLDFAST_FORTRAN": "OFF",
     }
     _cmake("-S", SOURCE, "-B", folder, "-GNinja", *(f"-D{k}={v}" for k, v in settings.items()))
-    _cmake("--build", folder)
+    compilers = subprocess.check_output([SOURCE / "packaging/count-compilers"], text=True)
+    _cmake("--build", folder, "--parallel", compilers.strip())
     return folder
 
 
