@@ -11,8 +11,4 @@ Two that consolidated a group at once left out a member. Every call succeeded.
 
 **Fix.** [A Zarr store replaces only the metadata that it last read or wrote](../zarr-versions.md#metadata), or raises `Conflict`.
 
-**Proof for the rest.** Two arrays may be opened through one Zarr store. The first sets `a`, and the outdated second sets `b`, without `a`. The store gets the same calls, with the same bytes, if the first array
-sets `a` and then calls `attrs.put({"b": ...})`, which must succeed. Zarr does not say which array calls. `test_arrays_of_one_store_write_what_they_were_given` checks that the store then has just what the last array has.
-
-The first array may also come from a listing of its group, and what it has read may be another program's change. The store cannot tell whether the program goes on with that array or with the older one (`test_listing_a_group_opens_its_arrays_again`).
-A read that is known to open nothing does not count: [bug 3800](3800-making-a-zarr-member-hides-a-change.md).
+**The rest,** two objects of one Zarr store, was closed by a proof that a store cannot tell them apart. That is true of a store, but Holdfast also wraps Zarr. [It now asks the object](../zarr-objects.md), and the fix above is deleted.

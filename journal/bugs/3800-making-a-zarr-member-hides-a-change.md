@@ -12,4 +12,4 @@ Rank: 1. Status: fixed. Tests: `tests/science/test_zarr_operations.py`.
 
 **Test.** `test_making_a_member_does_not_hide_a_change` failed in five of its six forms for format 3, and passes now.
 
-**Proof for the rest.** A program's own store may turn `set_if_not_exists` into `exists`. Holdfast then gets the calls of a program that opens the group and asks whether it exists. That program may change the group.
+**The rest,** two objects of one Zarr store, was closed by a proof that a store cannot tell them apart. That is true of a store, but Holdfast also wraps Zarr. [It now asks the object](../zarr-objects.md), and the fix above is deleted.

@@ -148,7 +148,7 @@ async def test_an_error_ends_a_resize(rank, array, monkeypatch):
             raise holdfast.Unavailable(key)
 
     failed = threading.Event()
-    before_each(monkeypatch, "erase", fail)
+    before_each(monkeypatch, "erase_if", fail)
     with pytest.raises(holdfast.Unavailable):
         await array._async_array.resize((1, 2))
     at_error = versions(rank)
@@ -490,22 +490,22 @@ def test_a_pickled_array_knows_what_it_was_opened_with(rank):
     pickle.loads(pickle.dumps(first)).attrs["third"] = 3
 
 
-def test_arrays_of_one_store_write_what_they_were_given(store):
-    """To the store, an outdated array looks like `attrs.put`, which means to drop the others."""
+def test_arrays_of_one_store_undo_no_change_of_each_other(store):
     first, second = zarr.create_array(store, shape=(1,), dtype="i4"), zarr.open_array(store)
     first.attrs["first"] = 1
-    second.attrs["second"] = 2
-    assert dict(zarr.open_array(store).attrs) == dict(second.attrs) == {"second": 2}
+    with pytest.raises(holdfast.Conflict):
+        second.attrs["second"] = 2
+    assert dict(zarr.open_array(store).attrs) == {"first": 1}
 
 
-def test_listing_a_group_opens_its_arrays_again(rank):
-    """The store cannot tell whether the program uses the array of the listing or the older one."""
+def test_listing_a_group_leaves_its_older_arrays_outdated(rank):
     group = zarr.create_group(rank.zarr("out"))
     array = group.create_array("a", shape=(1,), dtype="i4")
     zarr.open_array(rank.zarr("out"), path="a").attrs["first"] = 1
     assert dict(dict(group.arrays())["a"].attrs) == {"first": 1}
-    array.attrs["second"] = 2
-    assert dict(group["a"].attrs) == dict(array.attrs) == {"second": 2}
+    with pytest.raises(holdfast.Conflict):
+        array.attrs["second"] = 2
+    assert dict(group["a"].attrs) == {"first": 1}
 
 
 @each_format

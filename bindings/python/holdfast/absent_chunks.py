@@ -51,11 +51,21 @@ def check_not_lost(store: StoreCalls, key: str) -> None:
             "write all of it again, if only with the fill value"
         )
     # Zarr writes them even if empty, and without a scale_factor the values are other ones.
-    if f"{folder}/.zarray" in store:
+    is_of_old_group = (group := f"{folder}/.zgroup") in store and not _is_marked(store, group)
+    if is_of_old_group or f"{folder}/.zarray" in store:
         raise Lost(
             f"the attributes {key!r} are absent, and `recover --reset-lost` may have erased them; "
             "put that key again, if only as {}"
         )
+
+
+def are_lost_attributes(store: StoreCalls, key: str) -> bool:
+    try:
+        if _name_in(key) == ".zattrs" and key not in store:
+            check_not_lost(store, key)
+    except Lost:
+        return True
+    return False
 
 
 def check_members(store: StoreCalls, key: str) -> None:

@@ -124,8 +124,8 @@ class ChunkVersions:
             )
 
 
-def conflict_at(version: int, message: str, kind: type[Conflict] = Conflict) -> Conflict:
-    conflict = kind(message)
+def conflict_at(version: int, message: str) -> Conflict:
+    conflict = Conflict(message)
     conflict.version = version
     return conflict
 

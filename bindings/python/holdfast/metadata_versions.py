@@ -1,197 +1,241 @@
-"""A Zarr store replaces only metadata that it has read or written itself.
+"""A Zarr array or group changes the store only if the metadata that it holds is the stored one.
 
-An array or group keeps the metadata that it was opened with, and writes all of it for each change.
-A plain put would undo the attributes or the shape that another program has stored since.
-See journal/zarr-versions.md.
+It writes all of its metadata for each change, so a plain put would undo what another has stored
+since. A store is not told who calls it, so metadata_hooks.py names the change that each call
+belongs to. See journal/zarr-objects.md.
 """
 
 from __future__ import annotations
 
 import json
-from contextlib import suppress
-from hashlib import blake2b
-from typing import Any
-
-import zarr.core.metadata
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
+from typing import Any, Optional
 
 from ._native import Item
 from .chunk_versions import conflict_at
-from .errors import Conflict, Lost
-from .seen_metadata import Known, Seen, SeenMetadata
+from .errors import Conflict, Error, Lost
+from .held_metadata import (
+    COPIES,
+    Document,
+    digest,
+    has_same_layout,
+    name_of_document,
+    parsed,
+    stored_attributes,
+)
 from .store_calls import StoreCalls
 
-# Consolidated metadata may spell the other fields of a member differently.
-_MAIN_FIELDS = ("shape", "attributes", "data_type", "dtype", "chunk_grid", "chunks")
-# Newer Zarr reads each parent of a new member, to check that it is no array.
-_ZARR_READS_PARENTS = hasattr(getattr(zarr.core.metadata, "io", None), "ensure_no_existing_node")
+Erasure = Callable[[], None]
+Items = dict[str, Optional[Item]]  # By the names of a node's documents. A lost one is left out.
+_HAVE_COPIES = ("zarr.json", ".zmetadata")
+_BESIDE = {".zarray": [".zattrs"], ".zgroup": [".zattrs", ".zmetadata"]}
 
 
-class ConsolidatedMeanwhile(Conflict):
-    """Only the group's copies of its members differ, so consolidating it again settles that."""
+class Change:
+    """That of a call which comes from no array or group. A `source` tells stores apart."""
+
+    must_consolidate = False  # The store has left out a group's copies of its members.
+    erasures: list[Erasure] | None = None  # Where they wait until the metadata is stored.
+
+    def before_get(self, _store: StoreCalls, _source: object, _key: str) -> None:
+        pass
+
+    def put(self, store: StoreCalls, _source: object, key: str, value: bytes) -> None:
+        store.put(key, value)
 
 
-class MetadataVersions:
-    def __init__(self) -> None:
-        self._seen = SeenMetadata()
+class Making(Change):
+    """Several programs may make one node, if they agree."""
 
-    def get(self, store: StoreCalls, key: str) -> Item | None:
-        known = self._seen.of(key)
-        if (item := store.get(key)) is None:
-            self._note_absent(key, known)
-            return None
-        self._note_read(key, _parsed(item.value), item.version)
-        # Format 2 consolidates a group without reading the result of the last time.
-        if key.endswith("/.zgroup"):
-            with suppress(Lost):
-                last = store.get(beside := key.removesuffix(".zgroup") + ".zmetadata")
-                self._note(beside, last and _parsed(last.value), last.version if last else 0)
-        return item
-
-    def exists(self, store: StoreCalls, key: str) -> bool:
-        known = self._seen.of(key)
-        if not (is_there := key in store):
-            self._note_absent(key, known)
-        return is_there
-
-    def put_if_absent(self, store: StoreCalls, key: str, value: bytes) -> None:
-        """Zarr does this for each parent of a new member."""
-        try:
-            self._note(key, _parsed(value), store.put_if(key, value, 0))
-        except Conflict:
-            if _ZARR_READS_PARENTS:  # That read opened no group.
-                self._seen.forget_last_read(key)
-            raise
-
-    def put(self, store: StoreCalls, key: str, value: bytes) -> None:
-        document = _parsed(value)
+    def put(self, store: StoreCalls, _source: object, key: str, value: bytes) -> None:
+        folder, name = _split(key)
         while True:
-            try:
-                item = store.get(key)
-            except Lost:
-                return self._note(key, document, store.put(key, value))
-            if item is not None and not self._may_replace(key, _parsed(item.value), document):
-                raise _refusal(key, item, document)
-            if item is not None and key.endswith("/.zarray"):
-                self._check_resize(store, key, _parsed(item.value), document)
-            with suppress(Conflict):
-                version = store.put_if(key, value, 0 if item is None else item.version)
-                return self._note(key, document, version)
+            items = _read(store, folder, [name])
+            if (item := items.get(name)) is not None:
+                if _own_part(item.value) == _own_part(value):
+                    return
+                # Zarr gives a new member's parents empty attributes.
+                is_blank = name == ".zattrs" and parsed(item.value) == {}
+                if not is_blank or folder + ".zarray" in store:
+                    raise conflict_at(
+                        item.version,
+                        f"another writer has stored the metadata {key!r}, and that stays; open the "
+                        "array or group, or make yours with overwrite=True",
+                    )
+            if _replace(store, key, value, items):
+                return
 
-    def _check_resize(self, store: StoreCalls, key: str, stored: Any, new: Any) -> None:
-        """Format 2 also puts the attributes. If only they failed, an append would leave a gap."""
-        if _shape(key, stored) == _shape(key, new):
-            return
-        with suppress(Lost):
-            item = store.get(beside := key.removesuffix(".zarray") + ".zattrs")
-            if item is not None and self._is_outdated(beside, _parsed(item.value)):
-                raise _refusal(beside, item, None)
 
-    def _is_outdated(self, key: str, stored: Any) -> bool:
-        direct, consolidated = self._seen.of(key)
-        if direct is None and consolidated is None:
-            return False  # No new document is made from an old one.
-        is_direct = direct is not None and direct.digest == _digest(stored)
-        return not is_direct and consolidated != _main_part(key, stored)
+class Update(Change):
+    """Of the attributes or the shape. `read` gives a document as the node's own store does."""
 
-    def _may_replace(self, key: str, stored: Any, new: Any) -> bool:
-        direct, consolidated = self._seen.of(key)
-        if not self._is_outdated(key, stored):
-            return True
+    def __init__(
+        self,
+        metadata: Any,
+        new_attributes: Callable[[], object],
+        read: Callable[[str], Document | None],
+    ) -> None:
+        self._metadata = metadata
+        self._attributes = stored_attributes(metadata)
+        self._new_attributes = new_attributes
+        self._read_decoded = read
+        self._lock = threading.Lock()
+        self._checked: dict[object, Items] = {}
+
+    def put(self, store: StoreCalls, source: object, key: str, value: bytes) -> None:
+        folder, name = _split(key)
+        # Format 2 has a put for each document. One check serves all, so that none or all pass.
+        with self._lock:
+            while True:
+                if (items := self._checked.get((source, folder))) is None:
+                    items = self._checked[source, folder] = self._read_and_check(store, folder)
+                new = self._to_store(name, items.get(name), value)
+                if new is None or _replace(store, key, new, items):
+                    return
+                del self._checked[source, folder]
+
+    def _read_and_check(self, store: StoreCalls, folder: str) -> Items:
+        main = name_of_document(self._metadata)
+        items = _read(store, folder, [main, *_BESIDE.get(main, [])])
+        if main in items:
+            stored = self._document(main, items)
+            if stored is None or not has_same_layout(self._metadata, stored):
+                raise _refusal(folder + main, items[main])
+            if main == "zarr.json":
+                self._check_attributes(stored.get("attributes") or {}, folder + main, items[main])
+        if items.get(".zattrs") is not None:
+            self._check_attributes(
+                self._document(".zattrs", items), folder + ".zattrs", items[".zattrs"]
+            )
+        return items
+
+    def _document(self, name: str, items: Items) -> Document | None:
+        if (item := items[name]) is None:
+            return None
+        document = parsed(item.value)
+        return self._read_decoded(name) if document is None else document
+
+    def _check_attributes(self, stored: object, key: str, item: Item | None) -> None:
+        """Writers may all store the same."""
+        if digest(stored) not in (self._attributes, digest(self._new_attributes())):
+            raise _refusal(key, item)
+
+    def _to_store(self, name: str, item: Item | None, value: bytes) -> bytes | None:
+        stored = None if item is None else parsed(item.value)
+        if name not in _HAVE_COPIES:
+            return None if stored is not None and digest(stored) == digest(parsed(value)) else value
         # To drop a group's copies of its members loses nothing, as readers then list the members.
-        if not _has_copies(key, new):
-            stored = _own_part(key, stored)
-            if direct and direct.own_digest == _digest(stored):
-                return True
-        # Writers may all store the same, but for a new shape: two appends would fill the same rows.
-        shapes = [seen.shape for seen in (direct, consolidated) if seen and seen.shape is not None]
-        return _digest(new) == _digest(stored) and all(each == _shape(key, new) for each in shapes)
-
-    def _note_absent(self, key: str, before: Known) -> None:
-        folder, _, name = key.rpartition("/")
-        # Absent attributes are empty ones, as format 2 makes an array or group with two puts.
-        self._seen.note_instead_of(before, key, _seen(key, {} if name == ".zattrs" else None, 0))
-        # Format 2 looks only for these before it makes one.
-        if name in (".zarray", ".zgroup"):
-            self._seen.note_instead_of(Known(), beside := folder + "/.zattrs", _seen(beside, {}, 0))
-
-    def _note_read(self, key: str, document: Any, version: int) -> None:
-        copies = {name: _main_part(name, each) for name, each in _members(key, document).items()}
-        is_group = key.endswith("/zarr.json") and _field(document, "node_type") == "group"
-        note = self._seen.note_group if is_group else self._seen.note
-        note(key, _seen(key, document, version), copies)
-
-    def _note(self, key: str, document: Any, version: int) -> None:
-        self._seen.note(key, _seen(key, document, version), {})
+        if not getattr(self._metadata, COPIES, None):
+            return value
+        new = parsed(value)
+        if stored is not None and new is not None and _copies(stored) == _copies(new):
+            return value
+        self.must_consolidate = True  # Either writer's copies may be outdated.
+        if name == ".zmetadata":
+            return None
+        if stored is None or new is None:
+            return value
+        return json.dumps({**new, COPIES: stored.get(COPIES)}).encode()
 
 
-def _refusal(key: str, stored: Item, new: Any) -> Conflict:
-    message = (
-        f"another writer changed the metadata {key!r} after this store read it, and that change "
-        "stays; open the array or group again, with use_consolidated=False, and repeat your change"
-    )
-    own_digests = {_digest(_own_part(key, each)) for each in (_parsed(stored.value), new)}
-    is_copies = _has_copies(key, new) and len(own_digests) == 1
-    return conflict_at(stored.version, message, ConsolidatedMeanwhile if is_copies else Conflict)
+class Removal(Change):
+    """Of a member. It changes only its group's copies, so those are made afresh."""
+
+    def put(self, _store: StoreCalls, _source: object, _key: str, _value: bytes) -> None:
+        self.must_consolidate = True
 
 
-def _seen(key: str, document: Any, version: int) -> Seen:
-    own_digest = _digest(_own_part(key, document))
-    return Seen(_digest(document), _shape(key, document), version, own_digest)
+class Consolidation(Change):
+    """Replaces only the copies that were there before it listed the members.
+
+    Versions decide, as the same copies may have been stored again while a member was absent.
+    """
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._groups: dict[object, str] = {}
+        self._before: dict[tuple[object, str], Items] = {}
+
+    def before_get(self, store: StoreCalls, source: object, key: str) -> None:
+        with self._lock:
+            if source not in self._groups:  # Its first get is of the group.
+                self._groups[source] = folder = _split(key)[0]
+                self._before[source, folder] = _read(store, folder, [*_HAVE_COPIES])
+
+    def put(self, store: StoreCalls, source: object, key: str, value: bytes) -> None:
+        folder, name = _split(key)
+        if name not in _HAVE_COPIES:  # They are as it has read them.
+            return
+        before = self._before.get((source, folder))
+        is_group = name == "zarr.json" or folder + ".zgroup" in store
+        if before is None or not is_group or not _replace(store, key, value, before):
+            self._before[source, folder] = _read(store, folder, [*_HAVE_COPIES])
+            self.must_consolidate = True
 
 
-def _has_copies(key: str, document: Any) -> bool:
-    if key.endswith("/zarr.json"):
-        return bool(_field(document, "consolidated_metadata"))
-    return key.endswith("/.zmetadata")
+_in_use: ContextVar[Change] = ContextVar("change_in_use")
 
 
-def _own_part(key: str, document: Any) -> Any:
-    if key.endswith("/.zmetadata"):
-        return _field(_field(document, "metadata"), ".zattrs")
-    return _unconsolidated(document) if key.endswith("/zarr.json") else document
+def change_in_use() -> Change:
+    return _in_use.get(Change())
 
 
-def _parsed(text: bytes) -> Any:
+@contextmanager
+def changing(change: Change) -> Iterator[None]:
+    token = _in_use.set(change)
     try:
-        document = json.loads(text)
-    except ValueError:
-        return text.hex()
-    return document if _field(document, "consolidated_metadata") else _unconsolidated(document)
+        yield
+    finally:
+        with suppress(ValueError):  # An unfinished coroutine is collected in another context.
+            _in_use.reset(token)
 
 
-def _unconsolidated(document: Any) -> Any:
-    if not isinstance(document, dict):
-        return document
-    return {name: each for name, each in document.items() if name != "consolidated_metadata"}
+def _split(key: str) -> tuple[str, str]:
+    folder, slash, name = key.rpartition("/")
+    return folder + slash, name
 
 
-def _digest(document: Any) -> bytes:
-    return blake2b(json.dumps(document, sort_keys=True).encode(), digest_size=16).digest()
+def _read(store: StoreCalls, folder: str, names: list[str]) -> Items:
+    items: Items = {}
+    for name, item in zip(names, store.get_many([folder + name for name in names])):
+        if not isinstance(item, Error):
+            items[name] = item
+        elif not isinstance(item, Lost):
+            raise item
+    return items
 
 
-def _field(document: Any, name: str) -> Any:
-    return document.get(name) if isinstance(document, dict) else None
+def _replace(store: StoreCalls, key: str, value: bytes, items: Items) -> bool:
+    """False if the document has changed since `items` were read."""
+    if (name := _split(key)[1]) not in items:
+        store.put(key, value)
+        return True
+    item = items[name]
+    with suppress(Conflict):
+        store.put_if(key, value, 0 if item is None else item.version)
+        return True
+    return False
 
 
-def _shape(key: str, document: Any) -> object:
-    return None if key.endswith("/.zattrs") else _field(document, "shape")
+def _refusal(key: str, stored: Item | None) -> Conflict:
+    return conflict_at(
+        0 if stored is None else stored.version,
+        f"another writer changed the metadata {key!r} after this array or group was opened, and "
+        f"{'it stays deleted' if stored is None else 'that change stays'}; open the array or "
+        "group again, with use_consolidated=False, and repeat your change",
+    )
 
 
-def _main_part(key: str, document: Any) -> Seen:
-    if not key.endswith("/.zattrs"):
-        document = {name: _field(document, name) or None for name in _MAIN_FIELDS}
-    return Seen(_digest(document), _shape(key, document))
+def _own_part(text: bytes) -> bytes:
+    if (document := parsed(text)) is None:
+        return text
+    return digest({name: each for name, each in document.items() if name != COPIES})
 
 
-def _members(key: str, document: Any) -> dict[str, Any]:
-    """The documents of which a group's consolidated metadata has copies, by their own keys."""
-    folder, _, name = key.rpartition("/")
-    if name == "zarr.json":
-        copies, ending = _field(_field(document, "consolidated_metadata"), "metadata"), "/zarr.json"
-    elif name == ".zmetadata":
-        copies, ending = _field(document, "metadata"), ""
-    else:
-        return {}
-    if not isinstance(copies, dict):
-        return {}
-    return {f"{folder}/{path}{ending}": copy for path, copy in copies.items()}
+def _copies(document: Document) -> bytes:
+    """Of zarr.json or .zmetadata."""
+    copies = document.get(COPIES) or document
+    return digest({k: v for k, v in copies.get("metadata", {}).items() if k != ".zattrs"})
