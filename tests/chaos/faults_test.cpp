@@ -1,7 +1,9 @@
 // Real processes under load, through each kind of fault that stores like this one are known to
 // mishandle. Stalls are for bench/faults.py: these tests must also pass on a busy machine.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "command/system/process.h"
 #include "testing/harness/chaos/report/report.h"
 #include "testing/harness/chaos/run.h"
 #include "testing/harness/load/resources.h"
@@ -76,6 +78,17 @@ class DroppedPackets : public testing::Test {
     if (const auto obstacle = Network::why_unavailable()) GTEST_SKIP() << *obstacle;
   }
 };
+
+// Many clusters set arp_ignore, and a new namespace inherits it. Here only the router's is set.
+TEST_F(DroppedPackets, NodesReachEachOtherThoughTheRouterAnswersArpOnlyForAPortsOwnAddress) {
+  const Network network(2);
+  tools::run_tool({.command = {"sh", "-c", "cat >/proc/sys/net/ipv4/conf/all/arp_ignore"}}, "1\n");
+  const std::string is_refused =
+      fmt::format("LC_ALL=C timeout 20 bash -c ': </dev/tcp/{}/9' 2>&1 | grep -q refused",
+                  Network::address_of(core::NodeId{1}));
+  EXPECT_NO_THROW(tools::run_tool(
+      {.command = {"sh", "-c", is_refused}, .network = network.namespace_of(core::NodeId{0})}, ""));
+}
 
 // Each rank is a process with sockets of its own, so this shows what grows with the job: dials on
 // cold links, a chassis's joins all at once, and closing. Storing and auditing are its bursts.

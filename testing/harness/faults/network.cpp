@@ -30,15 +30,16 @@ std::string rules_for(FaultKind kind, std::span<const core::NodeId> nodes) {
 }  // namespace
 
 // Routed, not bridged: the kernel's neighbour table is shared by all namespaces, and a bridge
-// would overflow it with an entry for every pair of nodes.
+// would overflow it with an entry for every pair of nodes. Each port has the router's address, as
+// a namespace inherits its host's arp_ignore, and may then answer only for a port's own.
 Network::Network(uint32_t nodes) : nodes_(nodes) {
   router_.forward_packets();
-  std::string router = fmt::format("link set lo up\naddress add {}/32 dev lo", kRouter);
+  std::string router = "link set lo up";
   for (core::NodeId node; node.value < nodes; node = node.next()) {
     router += fmt::format(
         "\nlink add name port{0} mtu {1} type veth peer name eth0 mtu {1} netns {2}\n"
-        "link set port{0} up\nroute add {3}/32 dev port{0}",
-        node.value, kMtuBytes, nodes_[node.value].path(), address_of(node));
+        "link set port{0} up\naddress add {4}/32 dev port{0}\nroute add {3}/32 dev port{0}",
+        node.value, kMtuBytes, nodes_[node.value].path(), address_of(node), kRouter);
   }
   router_.ip(router);
   for (core::NodeId node; node.value < nodes; node = node.next()) {
