@@ -1,6 +1,6 @@
 # The weakest machine's own blocks starved while all ranks read
 
-Rank: 3. Status: open. Tests: `sim.WeakKeeper.ItsOwnPutsGetThroughWhileAllOthersRead`, `cases.overload.weak_node_cannot_put_while_all_read`.
+Rank: 2. Status: open. Tests: `sim.WeakKeeper.ItsOwnPutsGetThroughWhileAllOthersRead`, `cases.overload.weak_node_cannot_put_while_all_read`.
 
 4,096 ranks on 128 machines audited 1 TB as fast as they could. One machine was 95% busy throughout, of which its host took 15 points. It sent 140 MB/s of fragments to readers, and took in 27.
 Three of its ranks repeated a put for 120 s without success. No answer was wrong.
@@ -35,3 +35,5 @@ Their p99 was 0.38 to 0.44 s, and 0.42 to 0.47.
 A node that lacks processor time had a second cause, which is [bug 2114](2114-weak-node-cannot-put-while-all-read.md). The job of 128 machines has not been run again.
 
 **Open** for as long as bug 2114 is, whose case it shares.
+
+**Rank.** It was filed as 3, but it is one outage with bug 2114.

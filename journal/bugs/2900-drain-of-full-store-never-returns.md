@@ -1,6 +1,6 @@
 # In a full store, `drain` sends its rank away and then never returns
 
-Rank: 3. Status: open. Tests: `cases.memory.drain_of_full_store_never_returns`.
+Rank: 2. Status: open. Tests: `cases.memory.drain_of_full_store_never_returns`.
 
 **Found by** a model testing the core under a recorded load.
 
@@ -21,3 +21,5 @@ so that a launcher restarts the ranks. It then exits with 1, and says that the n
 **Test.** The case passes, also with `--control`. The command took 2.5 s.
 
 **Open** for its remainder, [bug 3502](3502-drain-that-floor-forbids-never-returns.md), which has the test.
+
+**Rank.** It was filed as 3, but the command hangs for an hour.

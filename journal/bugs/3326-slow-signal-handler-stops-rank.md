@@ -1,6 +1,6 @@
 # A rank serves nobody while a signal handler runs on a thread that was in a wait
 
-Rank: 3. Status: open. Tests: `cases.processes.slow_signal_handler_stops_rank`.
+Rank: 2. Status: open. Tests: `cases.processes.slow_signal_handler_stops_rank`.
 
 **Found by** a model testing the clients in C and C++.
 
@@ -11,3 +11,5 @@ Rank: 3. Status: open. Tests: `cases.processes.slow_signal_handler_stops_rank`.
 **Cause.** A caller drives the loop from `Loop::turn`, with the program's signals unblocked, and the handler runs on top of that. The background thread stays parked for as long as `callers_` is above 0 (`Loop::park`), and other callers follow `leader_`. Nothing notices a leader that does not come back.
 
 **Considered, not built.** Blocking signals for the length of a call would hold them back for up to 2 s, or send them to other threads, in every program. A watchdog that takes the loop from a late leader does not help if the handler came while that held the rank's lock.
+
+**Rank.** It was filed as 3, but one warning signal can stop the whole store.

@@ -1,6 +1,6 @@
 # While a small put waits for a page of its value, the whole rank stands still
 
-Rank: 3. Status: open. Tests: `cases.calls.slow_page_of_value_stops_rank`.
+Rank: 2. Status: open. Tests: `cases.calls.slow_page_of_value_stops_rank`.
 
 **Found by** a model testing the clients in C and C++.
 
@@ -9,3 +9,5 @@ Rank: 3. Status: open. Tests: `cases.calls.slow_page_of_value_stops_rank`.
 **Promise.** holdfast.h: every function returns within 2 s, and threads may share every handle.
 
 **Cause.** `Loop::submit` copies a batch's first calls with the rank's lock held, unless `is_slow_to_copy` finds them large. With `retry_for`, every single put takes that path too (read).
+
+**Rank.** It was filed as 3, but all calls of the rank hang.

@@ -1,6 +1,6 @@
 # A drain waits for its whole timeout if the others have no room for the floor's copies
 
-Rank: 3. Status: open. Test: `cases.memory.drain_that_floor_forbids_never_returns`.
+Rank: 2. Status: open. Test: `cases.memory.drain_that_floor_forbids_never_returns`.
 
 **Found by** a model testing the fixes of evictions, leaving and draining.
 
@@ -10,3 +10,5 @@ It also showed once with coded blocks, for two of nine nodes. No data was lost.
 The manual says since the fix of [bug 2900](2900-drain-of-full-store-never-returns.md): "If no other rank has room for some copies, the ranks still go, and the command exits with 1."
 
 **Cause** (read, not proved by a fix). The ranks rightly stay while the floor or a block needs them. But `is_done` in `cli/drain.cpp` asks about room only once they have all gone.
+
+**Rank.** It was filed as 3, but the command hangs for an hour.

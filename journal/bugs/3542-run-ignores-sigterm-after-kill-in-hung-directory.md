@@ -1,6 +1,6 @@
 # While the job's directory hangs, `run` passes no signal on once a rank has been killed
 
-Rank: 3. Status: partly fixed. Tests: `cases.launching.run_ignores_sigterm_after_kill_in_hung_directory`.
+Rank: 2. Status: partly fixed. Tests: `cases.launching.run_ignores_sigterm_after_kill_in_hung_directory`.
 
 **Found by** a model testing the fixes for Zarr, series and `run`.
 
@@ -14,3 +14,5 @@ If another rank had been killed before the hang (`--second`), it showed in 2 of 
 **Fixed in part.** The look at the record after a kill is given 2 s, so the case passes with `--second`.
 
 **Open** for the job's first exit, and under `--respawn`, whose looks at the directory are on the thread that takes signals. No fix of that was tried.
+
+**Rank.** It was filed as 3, but `run` hangs and saves nothing.

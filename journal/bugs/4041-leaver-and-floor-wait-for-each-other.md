@@ -1,6 +1,6 @@
 # A small, full job refuses writes for good, as a leaver and the floor wait for each other
 
-Rank: 3. Status: open. Tests: `sim.Search.ALeaverAndTheFloorDoNotWaitForEachOther`.
+Rank: 2. Status: open. Tests: `sim.Search.ALeaverAndTheFloorDoNotWaitForEachOther`.
 
 **Found by** the seed search, in one of over 1,000 coded seeds. No data is lost. The test replays seed 1000000000000246, so any change of random numbers may hide the fault from it.
 
@@ -10,3 +10,5 @@ Rank: 3. Status: open. Tests: `sim.Search.ALeaverAndTheFloorDoNotWaitForEachOthe
 Erases would make room, and those the floor does refuse.
 
 **To try.** Let erases pass such a floor, as they pass a list that is thin for lack of room. They would be acknowledged on two nodes, so that needs a change of the promises.
+
+**Rank.** It was filed as 3, but no write ever succeeds again.

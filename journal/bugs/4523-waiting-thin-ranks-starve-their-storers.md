@@ -1,6 +1,6 @@
 # With hundreds of ranks a core, thin ranks that wait keep an overload going
 
-Rank: 3. Status: open. Tests: `cases.thin.waiting_thin_rank_keeps_waking`.
+Rank: 2. Status: open. Tests: `cases.thin.waiting_thin_rank_keeps_waking`.
 
 **Found by** `holdfast chaos` with 8 nodes of 128 on one machine. [The entry](../thin-ranks.md#a-second-reading) has the runs.
 
@@ -10,3 +10,5 @@ Rank: 3. Status: open. Tests: `cases.thin.waiting_thin_rank_keeps_waking`.
 Once 960 thin ranks wait in two threads each, that and their retries take 2.2 of 3 cores. The kernel serves such light threads first, so the storers get 0.7 of a core where they need 1.7, and the calls go on waiting.
 
 **Not tried.** Echoes that slow down under load would save only a part. The rest needs waits that sleep until they are cancelled or signalled. The test shows the cause, as the overload takes 1,024 processes.
+
+**Rank.** It was filed as 3, but most calls fail until the load ends.

@@ -1,6 +1,6 @@
 # Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before
 
-Rank: 3. Status: open. Tests: `cases.series.singleton_chain_is_refused`, `cases.series.chained_job_is_refused_while_last_ends`.
+Rank: 2. Status: open. Tests: `cases.series.singleton_chain_is_refused`, `cases.series.chained_job_is_refused_while_last_ends`.
 
 **Found by** a model that tried to break the fix of [bug 740](740-nested-run-saves-in-jobs-series.md), which caused it.
 
@@ -27,3 +27,5 @@ Rank: 3. Status: open. Tests: `cases.series.singleton_chain_is_refused`, `cases.
 These were reasoned, and not run.
 
 [Detached series](../first-claim-only.md) do not end it. The second job could be let in with no loss, but it would lack the first one's last writes, and the third would be refused.
+
+**Rank.** It was filed as 3, but a whole chain of jobs fails.
