@@ -1,6 +1,6 @@
 # Two appends by xarray both succeeded, with values under each other's time
 
-Rank: 1. Status: fixed. Tests: `cases.zarr.racing_xarray_appends_cross_rows`, `tests/science/test_zarr_objects.py`.
+Rank: 1. Status: fixed. Tests: `cases.zarr.refused_xarray_append_breaks_dataset`, `cases.zarr.racing_xarray_appends_cross_rows`, `tests/science/test_zarr_objects.py`.
 
 **Found by** a model testing Zarr.
 

@@ -18,7 +18,7 @@ from zarr.core.group import AsyncGroup, Group
 from .chunk_pipeline import map_in_turns
 from .daemons import in_daemon
 from .errors import InvalidArgument
-from .held_metadata import Document, note_attributes_as_stored, parsed, stored_attributes
+from .held_metadata import Document, digest, note_attributes_as_stored, parsed, stored_attributes
 from .metadata_versions import (
     Change,
     Consolidation,
@@ -37,7 +37,7 @@ def install() -> None:
     for node in AsyncArray, AsyncGroup:
         wrap_method(node, "__init__", _noting_attributes)
         wrap_method(node, "_save_metadata", _saving)
-        wrap_method(node, "update_attributes", _updating)
+        wrap_method(node, "update_attributes", _updating_attributes)
     wrap_method(AsyncArray, "append", _updating)
     wrap_method(AsyncArray, "resize", _resizing)
     wrap_method(AsyncGroup, "delitem", _removing)
@@ -127,6 +127,16 @@ async def _run_update(change: Change, node: Any, work: Awaitable[Any]) -> Any:
 def _updating(method: Method) -> Method:
     async def update(node: Any, *args: Any, **kwargs: Any) -> Any:
         return await _run_update(_update_of(node), node, method(node, *args, **kwargs))
+
+    return update
+
+
+def _updating_attributes(method: Method) -> Method:
+    async def update(node: Any, new_attributes: Any) -> Any:
+        change = _update_of(node)
+        is_same = digest(node.metadata.attributes) == stored_attributes(node.metadata)
+        change.accepts_losses = is_same and not new_attributes
+        return await _run_update(change, node, method(node, new_attributes))
 
     return update
 

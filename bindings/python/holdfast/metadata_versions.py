@@ -38,6 +38,7 @@ class Change:
     """That of a call which comes from no array or group. A `source` tells stores apart."""
 
     must_consolidate = False  # The store has left out a group's copies of its members.
+    accepts_losses = True  # Of a group's members, to a reset.
     erasures: list[Erasure] | None = None  # Where they wait until the metadata is stored.
 
     def before_get(self, _store: StoreCalls, _source: object, _key: str) -> None:
@@ -71,6 +72,8 @@ class Making(Change):
 
 class Update(Change):
     """Of the attributes or the shape. `read` gives a document as the node's own store does."""
+
+    accepts_losses = False
 
     def __init__(
         self,
@@ -143,6 +146,8 @@ class Update(Change):
 
 class Removal(Change):
     """Of a member. It changes only its group's copies, so those are made afresh."""
+
+    accepts_losses = False
 
     def put(self, _store: StoreCalls, _source: object, _key: str, _value: bytes) -> None:
         self.must_consolidate = True

@@ -20,6 +20,7 @@ import torch.distributed as dist
 from torch.distributed.checkpoint import StorageReader, StorageWriter
 from torch.distributed.checkpoint.metadata import MetadataIndex, TensorStorageMetadata
 from torch.distributed.checkpoint.planner import LoadItemType, WriteItemType
+from torch.distributed.checkpoint.staging import BlockingAsyncStager
 
 from . import checkpoints
 from .arrays import whole_number
@@ -164,11 +165,15 @@ class _Written(NamedTuple):
     shapes: list[tuple[Any, Shape]]
 
 
-class _Writer(_OfOneStep, StorageWriter):
-    """It puts nothing into a plan, as PyTorch may cache that for later saves."""
+class _Writer(_OfOneStep, StorageWriter, BlockingAsyncStager):
+    """It puts nothing into a plan, as PyTorch may cache that for later saves.
+
+    It stages as PyTorch's own writer does. The default stager drops a conjugate's sign.
+    """
 
     def __init__(self, life: _Life, step: int) -> None:
         super().__init__(life.saved, step)
+        BlockingAsyncStager.__init__(self)
         self._life = life
         self._trainers = life.trainers
 
