@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "command/batch/mute_nodes.h"
 #include "command/batch/slurm.h"
 
 namespace holdfast::tools {
@@ -298,6 +299,80 @@ TEST_F(Dispatch, WithoutTheStepManagerOnlyARequeueRestartsAMember) {
   EXPECT_THAT(roster.members, ElementsAre(MemberRun{}, MemberRun{}));
 }
 
+TEST_F(Dispatch, AFailedMemberWaitsWhileTheStepManagerIsInDoubt) {
+  start(2);
+  evidence.may_lose_steps = true;
+  evidence.exit_codes[{true, 1, 0}] = 1;
+  evidence.rounds_since_failure[1] = 100;
+  EXPECT_THAT(decide(), IsEmpty());
+  evidence.may_lose_steps = false;
+  EXPECT_THAT(decide(), ElementsAre("member 1 failed with code 1; restarting it"));
+}
+
+TEST_F(Dispatch, AMemberRestartsIfOneNodeHasMovedWhileAnotherWasLostAndReturns) {
+  start(2);
+  roster.spares.emplace_back("t");
+  evidence.nodes["t"] = NodeHealth::kUnsure;
+  evidence.nodes["c"] = evidence.nodes["d"] = NodeHealth::kSilent;
+  evidence.store.down = {4, 5, 6, 7};
+  decide();
+  ASSERT_EQ(roster.slots[2].node, "s");
+  evidence.nodes["d"] = NodeHealth::kAnswering;
+  EXPECT_THAT(decide(), ElementsAre("node d is back", "restarting member 1"));
+}
+
+TEST_F(Dispatch, AMemberThatHasLostItsFirstNodeForGoodIsKilledFromAnother) {
+  start(2);
+  evidence.store.launch = 7;
+  roster.spares.clear();
+  evidence.nodes["c"] = NodeHealth::kGone;
+  decide();
+  EXPECT_TRUE(roster.members[1].must_be_killed);
+  EXPECT_EQ(roster.head_of(1), "d");
+}
+
+TEST_F(Dispatch, MembersAreEndedOnceEveryServerHasEndedWithoutAClose) {
+  start(2);
+  evidence.store.launch = 7;
+  decide();
+  evidence.store = {.is_unreachable = true, .launch = 7};
+  exit_ranks({0, 1, 2, 3, 4, 5}, 1);
+  EXPECT_THAT(decide(), IsEmpty()) << "the last may yet bring the others back";
+  exit_ranks({6, 7}, 1);
+  evidence.store.has_finished = true;
+  EXPECT_THAT(decide(), IsEmpty()) << "members may work on after a close";
+  evidence.store.has_finished = false;
+  EXPECT_THAT(decide(), testing::SizeIs(2));
+  evidence.exit_codes[killer_of(0, 0)] = evidence.exit_codes[killer_of(1, 0)] = 0;
+  decide();
+  EXPECT_EQ(roster.exit_code, 1);
+}
+
+TEST_F(Dispatch, NoSpareTakesThePlaceOfANodeThatCannotBeDrained) {
+  start(2);
+  evidence.nodes["d"] = NodeHealth::kSilent;
+  evidence.stuck_nodes = {"d"};
+  EXPECT_THAT(decide(), ElementsAre("node d is lost with ranks 6 to 7, and it cannot be drained",
+                                    "member 1 cannot go on without its node"));
+}
+
+TEST_F(Dispatch, ANodeIsMuteOnlyForTheRoundsInWhichMostOthersReport) {
+  start(2);
+  evidence.period = 1s;
+  MuteNodes nodes;
+  for (const char* node : {"b", "c", "d"}) evidence.nodes[node] = NodeHealth::kSilent;
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_THAT(nodes.count_round(roster, evidence, 5s), IsEmpty());
+  }
+  evidence.nodes["b"] = evidence.nodes["c"] = NodeHealth::kAnswering;
+  for (int round = 1; round < 5; ++round) {
+    ASSERT_THAT(nodes.count_round(roster, evidence, 5s), IsEmpty()) << "it may come back last";
+  }
+  EXPECT_THAT(nodes.count_round(roster, evidence, 5s), ElementsAre(&roster.slots[3]));
+  evidence.store.down = {6, 7};
+  EXPECT_THAT(nodes.count_round(roster, evidence, 5s), IsEmpty()) << "it is simply lost";
+}
+
 // Two members, which are hung after ten rounds.
 class WatchedMembers : public Dispatch {
  protected:
@@ -345,6 +420,29 @@ TEST_F(WatchedMembers, NoneIsBlamedForItsNodeOrTheStore) {
   EXPECT_THAT(decide_for(11), ElementsAre(testing::HasSubstr("has not attached")));
 }
 
+TEST_F(WatchedMembers, AFailureOnANodeThatTheStoreDoesNotHearWaitsAndDoesNotCount) {
+  evidence.store.down = evidence.store.silent = {6, 7};
+  EXPECT_THAT(decide_for(100), IsEmpty());
+  fail_from(1);
+  EXPECT_THAT(decide_for(1000), IsEmpty());
+  evidence.store.down = evidence.store.silent = {};
+  decide();
+  EXPECT_EQ(roster.members[1].attempt, 1);
+  EXPECT_EQ(roster.members[1].failures, 0);
+  fail_from(1);
+  EXPECT_EQ(roster.members[1].failures, 1);
+}
+
+TEST_F(WatchedMembers, AStoreThatStaysDownExcusesFailuresOnlyForFiveMinutes) {
+  evidence.store.is_unreachable = true;
+  fail_from(1);
+  EXPECT_THAT(decide_for(299), IsEmpty());
+  decide();
+  EXPECT_EQ(roster.members[1].failures, 0);
+  for (uint32_t tries = 0; tries <= kMostMemberFailures; ++tries) fail_from(1);
+  EXPECT_EQ(roster.members[1].exit_code, 9);
+}
+
 TEST_F(WatchedMembers, OnlyAHigherStepForgivesFailures) {
   for (int64_t step = 1; step <= 10; ++step) fail_from(step);
   EXPECT_EQ(roster.members[1].failures, 1);
@@ -365,7 +463,7 @@ TEST_F(WatchedMembers, ThoseThatOnlyWaitAreEndedOnceAnotherIsGivenUp) {
   EXPECT_TRUE(roster.members[0].must_be_killed);
   exit_ranks({0, 1, 2, 3, 4, 5, 6, 7});
   EXPECT_THAT(decide(), IsEmpty()) << "member 0 has yet to be killed";
-  evidence.exit_codes[{true, 0, 1}] = 0;
+  evidence.exit_codes[killer_of(0, 0)] = 0;
   EXPECT_THAT(decide(), ElementsAre(testing::StartsWith("the job fails, as member 1")));
   EXPECT_EQ(roster.exit_code, 9);
 }

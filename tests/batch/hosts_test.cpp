@@ -33,6 +33,17 @@ TEST(HostOptions, CountEachHostAsOftenAsItIsListed) {
   EXPECT_EQ(made.hosts, (decltype(made.hosts){{"b", 2}, {"a1", 1}, {"a2", 1}}));
 }
 
+TEST(HostOptions, GiveEachMemberTheProcessesOfItsOwnHosts) {
+  Orders orders{
+      .spares = 1, .members = 2, .programs = {{.members = 1}, {.members = 1, .nodes = 1}}};
+  EXPECT_EQ(read_host_options({.via = "ssh", .hosts = "a,a,b,b,c,s,s,s"}, orders).member_tasks,
+            (std::vector<uint32_t>{2, 1}));
+  const HostOptions uneven{.via = "ssh", .hosts = "a,a,b,c,s"};
+  EXPECT_THROW(read_host_options(uneven, orders), std::invalid_argument);
+  orders.programs[0].tasks_per_node = 3;
+  EXPECT_EQ(read_host_options(uneven, orders).member_tasks, (std::vector<uint32_t>{3, 1}));
+}
+
 TEST(HostOptions, TakeAFileAsWindowsSavesIt) {
   const std::string file = fmt::format("{}hosts-{}", testing::TempDir(), getpid());
   write_file(file, "\uFEFFn0\r\n\r\n n1 # spare");

@@ -20,6 +20,7 @@ class Dispatcher {
     roster_.needs_nodes = false;
     review_store();
     for (size_t index = 0; index < roster_.slots.size(); ++index) review_slot(index);
+    is_store_gone_ = has_store_ended_for_good();
     for (uint32_t member = 0; member < roster_.members.size(); ++member) review_member(member);
     if (auto line = end_vain_waits(roster_, evidence_)) lines_.push_back(std::move(*line));
     if (evidence_.store.is_running && roster_.members.empty()) review_awaited();
@@ -66,10 +67,16 @@ class Dispatcher {
     const NodeHealth health = health_of(slot.node);
     const StoreNews& store = evidence_.store;
     if (health < NodeHealth::kQuiet) return false;
-    if (health == NodeHealth::kGone) return true;
+    if (health == NodeHealth::kGone || evidence_.stuck_nodes.contains(slot.node)) return true;
     if (!store.is_running) return health == NodeHealth::kSilent;
     return count_in(store.down, slot) == slot.ranks.size() &&
            (health == NodeHealth::kSilent || (slot.moves == 0 && count_in(store.dead, slot) > 0));
+  }
+
+  // Its rank still serves, so no spare can take that one's place.
+  [[nodiscard]] bool is_stuck(const Slot& slot) const {
+    return evidence_.stuck_nodes.contains(slot.node) &&
+           count_in(evidence_.store.down, slot) < slot.ranks.size();
   }
 
   // A store that takes the place of a dead one has gone back to a snapshot. So every member must go
@@ -157,7 +164,10 @@ class Dispatcher {
       obstacle = "no spare is ready";
     } else if (!evidence_.store.is_running && !all_others_wait()) {
       obstacle = "no store is running";
-    } else if (!roster_.members.empty() && !evidence_.can_start_steps) {
+    } else if (is_stuck(slot)) {
+      obstacle = "it cannot be drained";
+    } else if (!roster_.members.empty() &&
+               (!evidence_.can_start_steps || evidence_.may_lose_steps)) {
       obstacle = "no step can start without the batch node";
     }
     if (obstacle != nullptr) {
@@ -179,7 +189,39 @@ class Dispatcher {
     }
     slot = {*spare, slot.ranks, slot.moves + 1, std::move(done)};
     roster_.spares.erase(spare);
-    if (!roster_.members.empty()) moved_members_.insert(roster_.member_in(index));
+    if (!roster_.members.empty()) roster_.members[roster_.member_in(index)].has_moved = true;
+  }
+
+  // A task posts a server's exit code only once it will not restart that. If a node is lost too,
+  // the job may be requeued instead.
+  [[nodiscard]] bool has_store_ended_for_good() const {
+    if (evidence_.store.is_running || !has_any_rank_ended()) return false;
+    if (roster_.launch == 0) return true;
+    return !evidence_.store.has_finished &&
+           std::ranges::all_of(roster_.slots, [&](const Slot& slot) {
+             return slot.is_lost ? !evidence_.may_requeue
+                                 : code_of(slot, slot.resident()).has_value();
+           });
+  }
+
+  void end_member(uint32_t member, std::string_view why) {
+    lines_.push_back(fmt::format("member {} {}", member, why));
+    roster_.members[member].exit_code = 1;
+    roster_.members[member].must_be_killed = roster_.launch != 0;
+  }
+
+  // It has lost a node, or has failed when no step can start.
+  void review_stranded_member(uint32_t member, bool is_cut_short) {
+    const bool has_store = evidence_.store.is_running || !evidence_.store.waiting.empty();
+    const bool can_move = std::ranges::none_of(roster_.slots_of(member),
+                                               [&](const Slot& slot) { return is_stuck(slot); });
+    if (evidence_.can_start_steps && has_store && can_move && has_spare_to_come()) return;
+    if (evidence_.may_requeue) {
+      roster_.needs_nodes = true;
+    } else {
+      end_member(member, is_cut_short ? "cannot go on without its node"
+                                      : "cannot go on without the batch node, which starts steps");
+    }
   }
 
   // MPI fails as soon as a node does, and srun may exit with 0 without a lost node's tasks. So an
@@ -192,32 +234,29 @@ class Dispatcher {
     const std::span<const Slot> slots = roster_.slots_of(member);
     const std::optional<uint32_t> code = code_of({true, member, run.attempt});
     const auto since = evidence_.rounds_since_failure.find(member);
-    const bool ended_alone =
-        code && !evidence_.store.is_loading && !moved_members_.contains(member) &&
-        since != evidence_.rounds_since_failure.end() && since->second > kRoundsToJudge &&
-        std::ranges::all_of(slots, [&](const Slot& slot) {
-          return health_of(slot.node) == NodeHealth::kAnswering;
-        });
+    const bool ended_alone = code && !evidence_.store.is_loading && !run.has_moved &&
+                             since != evidence_.rounds_since_failure.end() &&
+                             since->second > kRoundsToJudge &&
+                             std::ranges::all_of(slots, [&](const Slot& slot) {
+                               return health_of(slot.node) == NodeHealth::kAnswering;
+                             });
+    const bool has_failed = code.value_or(0) != 0;
+    const bool must_wait =
+        (has_failed && awaits_recovery(roster_, member, evidence_)) || evidence_.may_lose_steps;
     if (code == 0 && ended_alone) {
       run.exit_code = 0;
-    } else if (roster_.launch == 0 && !evidence_.store.is_running && has_any_rank_ended()) {
-      lines_.push_back(fmt::format("member {} has no store, as that did not start", member));
-      run.exit_code = 1;
+    } else if (is_store_gone_) {
+      end_member(member, roster_.launch == 0
+                             ? "has no store, as that did not start"
+                             : "has no store, as all its ranks have ended for good");
     } else if (const bool is_cut_short = std::ranges::any_of(slots, &Slot::is_lost);
-               is_cut_short || (code.value_or(0) != 0 && !evidence_.can_start_steps)) {
-      const bool has_store = evidence_.store.is_running || !evidence_.store.waiting.empty();
-      if (evidence_.can_start_steps && has_store && has_spare_to_come()) return;
-      if (evidence_.may_requeue) {
-        roster_.needs_nodes = true;
-        return;
-      }
-      lines_.push_back(
-          fmt::format("member {} cannot go on without {}", member,
-                      is_cut_short ? "its node" : "the batch node, which starts steps"));
-      run.exit_code = 1;
-    } else if (moved_members_.contains(member)) {
+               is_cut_short || (has_failed && !evidence_.can_start_steps)) {
+      review_stranded_member(member, is_cut_short);
+    } else if (run.has_moved) {
       lines_.push_back(fmt::format("restarting member {}", member));
       run.restart();
+    } else if (must_wait) {
+      return;
     } else if (ended_alone) {
       lines_.push_back(fail_member(roster_, member, *code));
     } else if (auto line = fail_if_hung(roster_, member, evidence_)) {
@@ -294,7 +333,7 @@ class Dispatcher {
   Roster& roster_;
   const Evidence& evidence_;
   bool has_gone_back_ = false;  // So the members' news is of attempts that are over.
-  std::set<size_t> moved_members_;
+  bool is_store_gone_ = false;
   std::vector<std::string> lines_;
 };
 

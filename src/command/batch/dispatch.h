@@ -22,6 +22,7 @@ struct StoreNews {
   bool is_running = false;
   bool has_finished = false;
   bool is_unreachable = false;  // It has started and not finished, but does not answer.
+  bool has_lost_keys = false;   // That is why, so no wait will help.
   bool is_loading = false;      // Its snapshot.
   bool saves_itself = false;
   bool is_sound = false;              // No key is known to be unavailable or lost.
@@ -52,11 +53,13 @@ struct MemberNews {
 struct Evidence {
   std::map<std::string, NodeHealth> nodes;
   std::set<std::string> cut_off_spares;  // Silent, as the ranks that moved there cannot rejoin.
+  std::set<std::string> stuck_nodes;  // They no longer report, and their ranks cannot be drained.
   std::map<Ending, uint32_t> exit_codes;
   std::map<uint32_t, uint32_t> rounds_since_failure;  // By member.
   StoreNews store;
   bool may_requeue = false;
   bool can_start_steps = true;             // Not once a batch node that manages them is lost.
+  bool may_lose_steps = false;             // That node is in doubt.
   bool may_delay_steps = false;            // The scheduler does not answer.
   std::map<uint32_t, MemberNews> members;  // Those whose attempt has attached.
   std::set<uint32_t> held_back;            // Members whose last step Slurm has yet to end.

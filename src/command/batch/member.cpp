@@ -18,14 +18,15 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
   const std::unique_ptr<Scheduler> scheduler = scheduler_for(*orders);
   const MemberRun& run = roster->members[member];
   if (run.must_be_killed) {
-    scheduler->end_earlier_steps(member);
+    scheduler->end_earlier_steps(board, member);
     return 0;
   }
   const uint32_t attempt = run.attempt;
   const MemberPlace place = orders->place_of(member);
   const Program& program = orders->programs[place.program];
-  const uint32_t tasks =
+  uint32_t tasks =
       program.tasks_per_node > 0 ? program.tasks_per_node : orders->member_tasks_per_node;
+  if (!orders->is_under_slurm()) tasks = orders->on_hosts.member_tasks.at(member);
 
   MemberStep step{member, attempt, program.command, {}, tasks};
   for (const Slot& slot : roster->slots_of(member)) step.nodes.push_back(slot.node);
@@ -45,14 +46,14 @@ int run_member(const std::filesystem::path& board_path, uint32_t member) {
       const std::string flag = Noticeboard::clearing_flag(member, attempt);
       std::ignore = board.raise(flag);
       std::ignore = scheduler->await_controller();
-      scheduler->end_earlier_steps(member);
+      scheduler->end_earlier_steps(board, member);
       board.lower(flag);
     }
     step.variables["HOLDFAST_RESTARTS"] = std::to_string(restarts);
     step.variables[core::kLaunchLifeVariable] = fmt::format(
         "{}:{}:{}:{}", member, start.start, roster->launch, board.job_directory().native());
     step.variables["HOLDFAST_LIFE"] = std::to_string(life += uint64_t{1} << 24);
-    const int code = shell_code_of(Process(scheduler->member_launch(board, step)).wait());
+    const int code = scheduler->run_step(board, step);
     if (code == 0 || !scheduler->await_controller()) return code;
     board.announce(
         fmt::format("{} answers again; restarting member {}", scheduler->name(), member));

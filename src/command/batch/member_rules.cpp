@@ -13,18 +13,38 @@ MemberNews news_of(uint32_t member, const Evidence& evidence) {
   return news != evidence.members.end() ? news->second : MemberNews{};
 }
 
-// Time counts against a member only while its nodes report and the store serves.
+// A store that stays down for longer is no excuse, or the job would wait until its time limit.
+constexpr core::Duration kLongestOutage = std::chrono::seconds(300);
+
+// Such a node comes back or is lost. A rank that has ended for good says nothing of its node.
+bool is_cut_off_from_store(const Slot& slot, const Evidence& evidence) {
+  return std::ranges::any_of(slot.ranks, [&](uint32_t rank) {
+    return evidence.store.silent.contains(rank) &&
+           !evidence.exit_codes.contains({false, rank, slot.moves});
+  });
+}
+
+// Of the member's worst node. One is sound, or kAnswering, if it reports and its rank is heard.
+NodeHealth health_of_member(const Roster& roster, uint32_t member, const Evidence& evidence) {
+  NodeHealth worst = NodeHealth::kAnswering;
+  for (const Slot& slot : roster.slots_of(member)) {
+    const auto found = evidence.nodes.find(slot.node);
+    const NodeHealth health = found != evidence.nodes.end() ? found->second : NodeHealth::kUnsure;
+    if (health >= NodeHealth::kQuiet || is_cut_off_from_store(slot, evidence))
+      return NodeHealth::kQuiet;
+    worst = std::min(worst, health);
+  }
+  return worst;
+}
+
+// Time counts against a member only while its nodes are sound and the store serves.
 bool can_be_judged(const Roster& roster, uint32_t member, const Evidence& evidence) {
   const StoreNews& store = evidence.store;
-  const auto answers = [&](const Slot& slot) {
-    const auto health = evidence.nodes.find(slot.node);
-    return health != evidence.nodes.end() && health->second == NodeHealth::kAnswering;
-  };
   return store.is_running && !store.is_unreachable && !store.is_loading &&
          (evidence.members.contains(member) || !evidence.may_delay_steps) &&
          !evidence.held_back.contains(member) &&
          !evidence.exit_codes.contains({true, member, roster.members[member].attempt}) &&
-         std::ranges::all_of(roster.slots_of(member), answers);
+         health_of_member(roster, member, evidence) == NodeHealth::kAnswering;
 }
 
 bool is_too_long(uint32_t rounds, const Evidence& evidence) {
@@ -55,6 +75,7 @@ void follow_progress(Roster& roster, uint32_t member, const Evidence& evidence) 
   MemberRun& run = roster.members[member];
   const MemberNews news = news_of(member, evidence);
   if (evidence.members.contains(member)) run.attached = run.attempt;
+  if (news.step > run.step) run.outage_rounds = 0;
   if (news.step) run.step = news.step;
   if (run.step > run.failed_step) run.failures = 0;
   if (news.has_progressed || run.progressed == core::Duration{}) run.progressed = evidence.now;
@@ -65,7 +86,22 @@ void follow_progress(Roster& roster, uint32_t member, const Evidence& evidence) 
   }
 }
 
+bool awaits_recovery(Roster& roster, uint32_t member, const Evidence& evidence) {
+  MemberRun& run = roster.members[member];
+  const bool is_outage = evidence.store.is_unreachable && !evidence.store.has_lost_keys;
+  const bool awaits = health_of_member(roster, member, evidence) == NodeHealth::kQuiet ||
+                      (is_outage && ++run.outage_rounds * evidence.period <= kLongestOutage);
+  run.is_excused |= awaits;
+  return awaits;
+}
+
 std::string fail_member(Roster& roster, uint32_t member, uint32_t code) {
+  if (MemberRun& run = roster.members[member]; run.is_excused) {
+    run.restart();
+    return fmt::format(
+        "member {} ended with code {} while its node or the store did not answer; restarting it",
+        member, code);
+  }
   return restart_or_give_up(roster, member, code, fmt::format("failed with code {}", code));
 }
 
@@ -89,8 +125,8 @@ bool have_members_ended(const Roster& roster, const Evidence& evidence) {
   for (uint32_t member = 0; member < roster.members.size(); ++member) {
     const MemberRun& run = roster.members[member];
     if (!run.exit_code) return false;
-    const auto node = evidence.nodes.find(roster.slots_of(member).front().node);
-    if (run.must_be_killed && !evidence.exit_codes.contains({true, member, run.attempt + 1}) &&
+    const auto node = evidence.nodes.find(roster.head_of(member));
+    if (run.must_be_killed && !evidence.exit_codes.contains(killer_of(member, run.attempt)) &&
         node != evidence.nodes.end() && node->second < NodeHealth::kQuiet) {
       return false;
     }

@@ -10,6 +10,10 @@ inline constexpr uint32_t kCodeOfHungMember = 124;  // As `timeout` gives.
 // Takes in the member's news. Call it once in each round until the member has ended.
 void follow_progress(Roster& roster, uint32_t member, const Evidence& evidence);
 
+// For a member that has failed. Returns whether its nodes or the store are not sound, so that a
+// restart must wait. That failure then does not count against it.
+bool awaits_recovery(Roster& roster, uint32_t member, const Evidence& evidence);
+
 // Restarts the member or gives it up, and returns the line that says so.
 std::string fail_member(Roster& roster, uint32_t member, uint32_t code);
 // The same if it is hung. Otherwise it returns nothing.

@@ -114,6 +114,7 @@ class NodeTask {
   std::optional<Ending> last_member_;
   uint64_t member_changes_ = 0;  // As of the last look for outdated processes.
   PulseInbox pulses_;
+  std::string site_problem_;  // As in NodeReport.
   Clock::time_point next_report_;
   uint64_t beat_ = 0;
   std::future<bool> probe_;

@@ -42,8 +42,11 @@ struct HostOrders {
   // The script's own variables, and those that the launch adds for its processes.
   std::vector<std::pair<std::string, std::string>> inherited;
   std::vector<std::pair<std::string, std::string>> added;
+  uint32_t umask = 0;                  // These two are the script's too.
+  std::vector<uint64_t> limits;        // The soft ones, by the resource's number.
+  std::vector<uint32_t> member_tasks;  // By member: its processes on each host.
   HOLDFAST_FIELDS(hosts, remote, mpi, probe, resubmit, routes_mpi, ends_with_first_host, time_limit,
-                  ends_at, working_directory, inherited, added)
+                  ends_at, working_directory, inherited, added, umask, limits, member_tasks)
 
   // Whether a SIGTERM to the script means that the whole job is about to be killed.
   [[nodiscard]] bool saves_on_sigterm() const {
@@ -78,7 +81,7 @@ struct Orders {
   std::string input;            // The batch script's standard input, if that is a file.
   uint64_t input_offset = 0;    // How much of it the script has read.
   std::string cpus_per_task;    // Empty if the job asked for no number.
-  uint32_t member_tasks_per_node = 1;
+  uint32_t member_tasks_per_node = 1;                                // Under Slurm.
   std::vector<std::pair<std::string, std::string>> slurm_variables;  // The batch script's.
   core::Duration period{};  // Between a node's reports, and between the supervisor's rounds.
   ExitPlan exit;
@@ -131,15 +134,21 @@ struct MemberRun {
   std::optional<uint32_t> attached;    // The last attempt that has.
   core::Duration progressed{};         // Or started, as in Evidence::now. 0 until its first round.
   uint32_t idle_rounds = 0;            // Since it last made progress or waited.
+  bool has_moved = false;              // This attempt has lost a node to a spare.
+  bool is_excused = false;             // It has failed while one of its nodes or the store had.
+  uint32_t outage_rounds = 0;  // For which it has waited for the store, since it passed a step.
 
+  [[nodiscard]] bool is_given_up() const { return exit_code.value_or(0) != 0; }
   void restart() {
     ++attempt;
+    has_moved = false;
+    is_excused = false;
     progressed = {};
     idle_rounds = 0;
   }
   bool operator==(const MemberRun&) const = default;
   HOLDFAST_FIELDS(attempt, failures, exit_code, must_be_killed, step, failed_step, attached,
-                  progressed, idle_rounds)
+                  progressed, idle_rounds, has_moved, is_excused, outage_rounds)
 };
 
 // A member's attempt may take several starts, which its low bits count.
@@ -222,6 +231,12 @@ struct Roster {
   [[nodiscard]] std::span<const Slot> slots_of(uint32_t member) const {
     return {slots.begin() + first_slots[member], slots.begin() + first_slots[member + 1]};
   }
+  // The node that starts the member, or kills it.
+  [[nodiscard]] const std::string& head_of(uint32_t member) const {
+    const std::span<const Slot> own = slots_of(member);
+    const auto living = std::ranges::find(own, false, &Slot::is_lost);
+    return (members[member].must_be_killed && living != own.end() ? *living : own.front()).node;
+  }
   [[nodiscard]] uint32_t member_in(size_t slot) const {
     return std::ranges::upper_bound(first_slots, slot) - first_slots.begin() - 1;
   }
@@ -233,7 +248,8 @@ struct NodeReport {
   uint32_t step = 0;        // Slurm's number for it.
   bool is_cut_off = false;  // Ranks have moved here and have yet to open, and no rank answers it.
   std::vector<MemberSigns> members;
-  HOLDFAST_FIELDS(tasks, beat, step, is_cut_off, members)
+  std::string site_problem;  // Why a rank could not find its failure domain here, if it could not.
+  HOLDFAST_FIELDS(tasks, beat, step, is_cut_off, members, site_problem)
 };
 
 // A process that has ended: a rank after so many moves, or a member's attempt.
@@ -243,5 +259,10 @@ struct Ending {
   uint32_t run = 0;
   auto operator<=>(const Ending&) const = default;
 };
+
+// The process that kills a member's attempt. Its exit code must not pass for any attempt's.
+inline Ending killer_of(uint32_t member, uint32_t attempt) {
+  return {true, member, attempt | (1U << 31)};
+}
 
 }  // namespace holdfast::tools

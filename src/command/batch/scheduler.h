@@ -72,10 +72,10 @@ class Scheduler {
   // What to run now and then, if anything, so that the job outlives its script's node.
   [[nodiscard]] virtual std::optional<Launch> sign_of_life() const = 0;
 
-  [[nodiscard]] virtual Launch member_launch(const Noticeboard& board,
-                                             const MemberStep& step) const = 0;
+  // Returns 0 only if each of its processes has exited with 0.
+  [[nodiscard]] virtual int run_step(const Noticeboard& board, const MemberStep& step) const = 0;
   // It ends a member's old processes in one of two ways: all from one node, or on each node.
-  virtual void end_earlier_steps(uint32_t member) const = 0;
+  virtual void end_earlier_steps(const Noticeboard& board, uint32_t member) const = 0;
   virtual void end_outdated_processes(const Noticeboard& board, const Roster& roster) const = 0;
   // Until a member could start. Returns whether it had to wait.
   [[nodiscard]] virtual bool await_controller() const = 0;

@@ -60,6 +60,7 @@ class Script {
     relay_.follow(directory_ / "launch.out");
     std::optional<Roster> roster;
     while (!roster) roster = start_step();
+    refuse_useless_spares(*roster);
     for (uint32_t rank = 0; rank < roster->size(); ++rank) {
       relay_.follow(output_path(directory_, {false, rank}));
     }
@@ -140,6 +141,21 @@ class Script {
         std::error_code ignored;  // The launch has done its work, and must still end.
         create_directories(lost_nodes_ / node, ignored);
       }
+    }
+  }
+
+  // A working node's own ranks say so at once, unless their program has other settings.
+  void refuse_useless_spares(const Roster& roster) const {
+    const auto problem_of = [&](const std::string& node) {
+      return board_->report_of(node).value_or(NodeReport{}).site_problem;
+    };
+    for (const std::string& spare : roster.spares) {
+      const std::string problem = problem_of(spare);
+      if (problem.empty()) continue;
+      const auto has_problem = [&](const Slot& slot) { return !problem_of(slot.node).empty(); };
+      if (std::ranges::any_of(roster.slots, has_problem)) return;
+      board_->post(Roster{.exit_code = 1});
+      throw std::runtime_error(fmt::format("the spare {} could run no rank: {}", spare, problem));
     }
   }
 

@@ -114,8 +114,7 @@ class SlurmScheduler final : public Scheduler {
                                  "--ntasks-per-node=1", "--nodelist=" + own_node(), "true"});
   }
 
-  [[nodiscard]] Launch member_launch(const Noticeboard& /*board*/,
-                                     const MemberStep& step) const override {
+  [[nodiscard]] int run_step(const Noticeboard& /*board*/, const MemberStep& step) const override {
     std::vector<std::string> words{
         "--job-name=" + step_name_of(step.member),
         "--kill-on-bad-exit=1",
@@ -127,11 +126,11 @@ class SlurmScheduler final : public Scheduler {
     std::ranges::copy(shielded_from_srun(orders_, step.command), std::back_inserter(words));
     Launch launch = step_launch(orders_, words);
     launch.environment.insert(step.variables.begin(), step.variables.end());
-    return launch;
+    return shell_code_of(Process(launch).wait());
   }
 
   // Their tasks hang in MPI, and their srun may have gone with its node.
-  void end_earlier_steps(uint32_t member) const override {
+  void end_earlier_steps(const Noticeboard& /*board*/, uint32_t member) const override {
     const std::optional<std::string> steps =
         Errand(slurm_command(
                    {"squeue", "--steps", "--noheader", "--jobs=" + orders_.job, "--format=%j|%i"}))

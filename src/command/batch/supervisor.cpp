@@ -241,9 +241,10 @@ StoreNews Supervisor::ask_store() {
   if (!awaited.empty()) store_->run({.op = core::Op::kAwait, .value = core::encode_value(awaited)});
   // A rank that is cut off with this process still gives its view, but cannot confirm a read.
   const auto range = static_cast<uint32_t>(roster_.round % layout_->size());
-  news.is_unreachable =
-      store_->run({.op = core::Op::kCheckCut, .key = "launch", .target = range, .timeout = 500ms})
-          .status == core::Status::kUnavailable;
+  const core::Outcome probe =
+      store_->run({.op = core::Op::kCheckCut, .key = "launch", .target = range, .timeout = 500ms});
+  news.is_unreachable = probe.status == core::Status::kUnavailable;
+  news.has_lost_keys = probe.is_lost;
   return news;
 }
 
@@ -282,6 +283,18 @@ void Supervisor::add_members(Evidence& evidence) {
   }
 }
 
+// A node takes over from a script that is silent. If the script's node is lost, so is the step
+// manager, but it may only have paused. `health` is that node's, if it has ranks.
+void Supervisor::add_step_manager(Evidence& evidence, std::optional<NodeHealth> health) {
+  if (roster_.term == 0 || !orders_.batch_node_manages_steps) return;
+  if (!health) {
+    const auto spare = evidence.nodes.find(orders_.batch_node);
+    health = spare != evidence.nodes.end() ? spare->second : examine(orders_.batch_node);
+  }
+  evidence.can_start_steps = health < NodeHealth::kSilent;
+  evidence.may_lose_steps = evidence.can_start_steps && health != NodeHealth::kAnswering;
+}
+
 void Supervisor::tell_of_thin_exits(const Evidence& evidence) {
   for (const Slot& slot : roster_.slots) {
     if (slot.moves > 0) continue;
@@ -303,6 +316,7 @@ Evidence Supervisor::gather() {
   if (evidence.store.is_running && !evidence.store.is_unreachable) confirm_silence();
   for (const std::string& node : roster_.spares) evidence.nodes[node] = examine(node);
   for (const std::string& node : roster_.reserves) evidence.nodes[node] = examine(node);
+  std::optional<NodeHealth> batch_node;
   for (const Slot& slot : roster_.slots) {
     NodeHealth& health = evidence.nodes[slot.node] = examine(slot.node);
     if (is_silent_in_store(slot, evidence.store)) health = std::max(health, NodeHealth::kSilent);
@@ -310,18 +324,19 @@ Evidence Supervisor::gather() {
       health = std::max(health, NodeHealth::kSilent);
       evidence.cut_off_spares.insert(slot.node);
     }
+    if (slot.node == orders_.batch_node) batch_node = health;
     if (drained.contains(slot.resident()) || has_been_drained(slot, evidence.store))
       health = NodeHealth::kGone;
     is_news |= health >= NodeHealth::kQuiet && !slot.is_lost;
   }
-  // A node takes over from the script when that is lost, and the step manager is lost with it.
-  evidence.can_start_steps = roster_.term == 0 || !orders_.batch_node_manages_steps;
+  add_step_manager(evidence, batch_node);
   add_members(evidence);
   evidence.may_delay_steps = has_status_problem_;
   evidence.now = std::chrono::duration_cast<core::Duration>(
       std::chrono::system_clock::now().time_since_epoch());
   evidence.period = orders_.period;
   evidence.hung_after = orders_.hung_after;
+  if (orders_.members > 0) mute_nodes_.review(board_, orders_, roster_, layout_.get(), evidence);
   evidence.may_requeue =
       orders_.requeues && !saves_.was_refused_requeue() && orders_.restart_count < kMostRequeues;
   suspects_ = is_news;
@@ -446,6 +461,8 @@ void Supervisor::stop_servers_after_members(const Evidence& evidence) {
   }
   if (saved_launch_ == store.launch && saves_.may_yet_save()) return;
   if (JobNotes(own_).ask_servers_to_stop()) stopped_launch_ = store.launch;
+  // A server that has lost the file system sees no note.
+  if (store_ && store.is_running) store_->run({.op = core::Op::kStop, .timeout = 500ms});
 }
 
 void Supervisor::report_on_members(const Evidence& evidence) {

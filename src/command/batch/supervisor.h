@@ -5,6 +5,7 @@
 
 #include "command/batch/dispatch.h"
 #include "command/batch/member_news.h"
+#include "command/batch/mute_nodes.h"
 #include "command/batch/noticeboard.h"
 #include "command/batch/save_errands.h"
 #include "command/launcher/dead_store.h"
@@ -39,6 +40,7 @@ class Supervisor {
   void tell_of_thin_exits(const Evidence& evidence);
   Evidence gather();
   void add_members(Evidence& evidence);
+  void add_step_manager(Evidence& evidence, std::optional<NodeHealth> health);
   [[nodiscard]] bool is_silent_in_store(const Slot& slot, const StoreNews& store);
   [[nodiscard]] bool is_cut_off_spare(const Slot& slot, const StoreNews& store);
   [[nodiscard]] bool has_been_drained(const Slot& slot, const StoreNews& store) const;
@@ -88,6 +90,7 @@ class Supervisor {
   uint64_t stopped_launch_ = 0;
   uint64_t saved_launch_ = 0;  // As its members had failed.
   MemberReader member_reader_;
+  MuteNodes mute_nodes_;
   std::string report_problem_;
 };
 

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "client/config/launcher.h"
+#include "client/config/site.h"
 #include "command/batch/node_task.h"
 #include "command/batch/slurm.h"
 #include "command/launcher/spare_cores.h"
@@ -22,6 +23,16 @@ constexpr const char* kEvicted = "/evicted";
 // A batch node that reboots needs a stand-in before it is back; see Supervisor.
 constexpr uint32_t kRoundsToTakeOver = 4;
 constexpr uint32_t kRoundsToSucceed = 30;
+
+std::string find_site_problem() {
+  try {
+    const core::Environment environment = core::process_environment;
+    core::read_site({}, core::Sources(environment), nullptr);
+    return {};
+  } catch (const std::invalid_argument& error) {
+    return error.what();
+  }
+}
 
 }  // namespace
 
@@ -39,6 +50,7 @@ NodeTask::NodeTask(SignalRelay& signals, Noticeboard board, Orders orders)
   } catch (const std::invalid_argument&) {  // NOLINT(bugprone-empty-catch): `open` reports it.
   }
   if (is_lead()) waiting_.emplace(name_of(0) + kWaiting);
+  if (is_lead() && orders_.spares > 0) site_problem_ = find_site_problem();
   if (is_lead() && (orders_.respawns || orders_.members > 0)) {
     as_respawner_.emplace(core::LauncherMarks(board_.job_directory()).respawner_name());
   }
@@ -145,7 +157,8 @@ void NodeTask::report() {
   next_report_ = Clock::now() + orders_.period / 2;
   // Before the first report, and so before any member starts.
   if (orders_.members > 0) pulses_.listen(orders_.turn);
-  board_.post(node_, {place_.tasks, ++beat_, place_.step, is_cut_off_, pulses_.signs()});
+  board_.post(node_,
+              {place_.tasks, ++beat_, place_.step, is_cut_off_, pulses_.signs(), site_problem_});
 }
 
 // Ranks that have moved here are down until their program opens the store, which may take long.

@@ -62,9 +62,10 @@ void NodeTask::give_slot_up() {
 void NodeTask::follow_members() {
   for (uint32_t member = 0; member < roster_->members.size(); ++member) {
     const MemberRun& run = roster_->members[member];
-    const bool is_wanted =
-        (!run.exit_code || run.must_be_killed) && roster_->slots_of(member).front().node == node_;
-    const Ending wanted{true, member, run.attempt + (run.must_be_killed ? 1 : 0)};
+    const bool has_work = run.must_be_killed || (!run.exit_code && !run.has_moved);
+    const bool is_wanted = has_work && roster_->head_of(member) == node_;
+    const Ending wanted =
+        run.must_be_killed ? killer_of(member, run.attempt) : Ending{true, member, run.attempt};
     std::erase_if(children_, [&](const Child& child) {
       return child.ending.is_member && child.ending.number == member &&
              (!is_wanted || child.ending != wanted);
@@ -78,7 +79,7 @@ void NodeTask::follow_members() {
 void NodeTask::end_outdated_members() {
   uint64_t changes = 0;
   for (const MemberRun& run : roster_->members)
-    changes += 2 * run.attempt + (run.must_be_killed ? 1 : 0);
+    changes += 2 * run.attempt + (run.is_given_up() ? 1 : 0);
   if (std::exchange(member_changes_, changes) != changes) {
     scheduler_->end_outdated_processes(board_, *roster_);
   }

@@ -1,7 +1,5 @@
 #include "command/batch/hosts/agent.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -10,29 +8,14 @@
 #include <csignal>
 #include <list>
 
-#include "base/checksum.h"
-#include "client/config/launcher.h"
 #include "command/batch/allocation.h"
+#include "command/batch/hosts/inheritance.h"
+#include "command/batch/hosts/member_process.h"
 #include "command/batch/signal_relay.h"
-#include "command/system/process_tree.h"
 #include "command/system/say.h"
 
 namespace holdfast::tools {
 namespace {
-
-constexpr const char* kMemberMarkVariable = "HOLDFAST_LAUNCH_MARK";  // BOARD:MEMBER:ATTEMPT.
-
-std::string mark_of(const Noticeboard& board) {
-  return fmt::format("{:x}", core::hash_of(board.path().native()));
-}
-
-// As srun would give them: the script's, on top of those that this process was started with.
-Variables variables_for_processes(const HostOrders& orders) {
-  Variables variables(orders.added.begin(), orders.added.end());
-  variables.insert(orders.inherited.begin(), orders.inherited.end());
-  if (!core::process_environment("PBS_NODEFILE").empty()) variables.erase("PBS_NODEFILE");
-  return variables;
-}
 
 // Starts a host's tasks, passes signals on to them, and sees to it that nothing outlasts the job.
 class Agent {
@@ -43,10 +26,11 @@ class Agent {
     // The remote command's own output would block once its other end has gone silent.
     const std::filesystem::path log = board_.job_directory() / "launch.out";
     const Descriptor output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+    if (orders.members > 0) leave_host_variables(board_);
     Launch task{.command = {own_program(), "launch", "--board", board_.path()},
-                .environment = variables_for_processes(orders.on_hosts),
+                .environment = variables_on_host(orders.on_hosts, present_variables()),
                 .output = output.get(),
-                .hidden = {"SLURM_"}};
+                .hidden = {""}};
     task.environment[kHostVariable] = host;
     for (const auto& [name, tasks] : orders.on_hosts.hosts) {
       for (uint32_t seat = 0; name == host && seat < (orders.members > 0 ? 1 : tasks); ++seat) {
@@ -113,18 +97,6 @@ class Agent {
   Clock::time_point kill_at_ = Clock::time_point::max();
 };
 
-// Each process opens the input itself, as under Slurm.
-void open_input(const Orders& orders) {
-  const Descriptor input(
-      open(orders.input.empty() ? "/dev/null" : orders.input.c_str(), O_RDONLY | O_CLOEXEC));
-  if (input.get() < 0) {
-    say("holdfast: a task gets no standard input, as its node cannot read {:?}\n", orders.input);
-    return;
-  }
-  lseek(input.get(), static_cast<off_t>(orders.input_offset), SEEK_SET);
-  checked(dup2(input.get(), STDIN_FILENO), "cannot open the standard input");
-}
-
 // Returns only if it cannot.
 int become(std::vector<std::string> command) {
   constexpr int kNoSuchProgram = 127;
@@ -137,18 +109,6 @@ int become(std::vector<std::string> command) {
   const std::string cause = std::generic_category().message(errno);
   say("holdfast: cannot run {:?}: {}\n", command.front(), cause);
   return kNoSuchProgram;
-}
-
-// In this very process, as MPI's launcher has given it descriptors, and watches its ID.
-int become_member_process(const Noticeboard& board, const Orders& orders, const Ticket& ticket) {
-  Variables variables(ticket.variables.begin(), ticket.variables.end());
-  variables[kMemberMarkVariable] =
-      fmt::format("{}:{}:{}", mark_of(board), ticket.member, ticket.attempt);
-  variables.merge(variables_for_processes(orders.on_hosts));
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread runs.
-  for (const auto& [name, value] : variables) setenv(name.c_str(), value.c_str(), 1);
-  open_input(orders);
-  return become(orders.programs.at(orders.place_of(ticket.member).program).command);
 }
 
 // Stands for rsh, as MPICH's launcher quotes for a shell, and pbs_tmrsh has none.
@@ -188,25 +148,11 @@ int run_ticket(const Ticket& ticket, std::span<const std::string> words) {
         ticket.board));
   }
   std::filesystem::current_path(orders->on_hosts.working_directory);
+  take_umask_and_limits(orders->on_hosts);
   if (ticket.job == Ticket::Job::kAgent) return Agent(board, *orders, ticket.host).run();
   if (ticket.job == Ticket::Job::kHandOn) return hand_on(board, orders->on_hosts);
   if (ticket.job == Ticket::Job::kRemoteShell) return act_as_remote_shell(orders->on_hosts, words);
-  return become_member_process(board, *orders, ticket);
-}
-
-void signal_members(const Noticeboard& board, int signal,
-                    const std::function<bool(uint32_t, uint32_t)>& picks) {
-  const std::string own = mark_of(board);
-  for (const Kin& kin : all_processes()) {
-    const std::vector<std::string> mark =
-        absl::StrSplit(variable_of(kin.id, kMemberMarkVariable), ':');
-    uint32_t member = 0;
-    uint32_t attempt = 0;
-    if (mark.size() == 3 && mark[0] == own && absl::SimpleAtoi(mark[1], &member) &&
-        absl::SimpleAtoi(mark[2], &attempt) && picks(member, attempt)) {
-      kill(kin.id, signal);
-    }
-  }
+  return run_member_process(board, *orders, ticket);
 }
 
 }  // namespace holdfast::tools

@@ -12,11 +12,12 @@ struct Ticket {
 
   Job job = Job::kAgent;
   std::string board;
-  std::string host;  // Of an agent.
+  std::string host;  // Of an agent, or of the launcher of a member's process.
   uint32_t member = 0;
   uint32_t attempt = 0;
   std::vector<std::pair<std::string, std::string>> variables;  // The member's.
-  HOLDFAST_FIELDS(job, board, host, member, attempt, variables)
+  uint64_t start = 0;  // Tells one start of a member from all others.
+  HOLDFAST_FIELDS(job, board, host, member, attempt, variables, start)
 };
 
 // An argument of `holdfast launch`, in letters that mean nothing to a shell.

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <array>
 #include <csignal>
 #include <thread>
 
@@ -11,6 +10,7 @@
 #include "client/config/topology/text.h"
 #include "command/batch/hosts/agent.h"
 #include "command/batch/hosts/hosts.h"
+#include "command/batch/hosts/inheritance.h"
 #include "command/batch/hosts/runs.h"
 #include "command/batch/save_errands.h"
 #include "command/launcher/job_view.h"
@@ -27,32 +27,18 @@ constexpr core::Duration kLongestWaitForHolds = std::chrono::seconds(4);
 constexpr core::Duration kTimeAfterSignal = std::chrono::seconds(1);
 constexpr core::Duration kLookAtHolds = std::chrono::milliseconds(50);
 
-// Whoever starts a process sets these for it.
-bool is_of_one_host(const std::string& entry) {
-  constexpr auto kStarts = std::to_array<std::string_view>(
-      {"PBS_", "FLUX_", "SSH_", "PMI_", "PMIX_", "PALS_",
-       "HOSTNAME=", "HOST=", "XDG_RUNTIME_DIR=", "CUDA_VISIBLE_DEVICES=", "ROCR_VISIBLE_DEVICES="});
-  // pbs_tmrsh needs the list of hosts, and PBS names it to no task on the first one.
-  if (entry.starts_with("PBS_O_") || entry.starts_with("PBS_NODEFILE=")) return false;
-  return std::ranges::any_of(kStarts,
-                             [&](std::string_view start) { return entry.starts_with(start); });
-}
-
 // NOLINTBEGIN(concurrency-mt-unsafe): no other thread runs yet.
 // Drops what describes an enclosing Slurm job or launch, and returns what holds for all hosts.
 decltype(HostOrders::inherited) take_own_variables() {
   for (const auto& [name, value] : core::changes_to_leave_launch(core::process_environment)) {
     value.empty() ? unsetenv(name.c_str()) : setenv(name.c_str(), value.c_str(), 1);
   }
-  std::vector<std::string> entries;
-  for (char** entry = environ; *entry != nullptr; ++entry) entries.emplace_back(*entry);
   decltype(HostOrders::inherited) variables;
-  for (const std::string& entry : entries) {
-    const size_t equals = entry.find('=');
-    if (entry.starts_with("SLURM_") || entry.starts_with("HOLDFAST_LAUNCH_")) {
-      unsetenv(entry.substr(0, equals).c_str());
-    } else if (!is_of_one_host(entry)) {
-      variables.emplace_back(entry.substr(0, equals), entry.substr(equals + 1));
+  for (const auto& [name, value] : present_variables()) {
+    if (name.starts_with("SLURM_") || name.starts_with("HOLDFAST_LAUNCH_")) {
+      unsetenv(name.c_str());
+    } else if (!is_bound_to_host(name)) {
+      variables.emplace_back(name, value);
     }
   }
   return variables;
@@ -87,9 +73,11 @@ class HostsAllocation final : public Allocation {
   }
 
   [[nodiscard]] core::BatchJob job() const override { return run_->job(); }
-  // The name is the user's own choice, and its folder has counted the runs.
+  // The name is the user's own choice, and its folder has counted the runs. The subjobs of an
+  // array all run one script, and must not take each other for earlier runs.
   [[nodiscard]] JobToken token() const override {
-    return {.text = "job " + orders_.job, .is_of_earlier_run = run_->follows_a_start()};
+    return {.text = "job " + orders_.job + (subjob_.empty() ? "" : " of subjob " + subjob_),
+            .is_of_earlier_run = run_->follows_a_start()};
   }
   [[nodiscard]] NodeShares nodes() const override { return orders_.on_hosts.hosts; }
   [[nodiscard]] std::vector<std::string> gone() const override { return {}; }
@@ -97,8 +85,9 @@ class HostsAllocation final : public Allocation {
   [[nodiscard]] std::string advice_on_refusal() const override {
     if (job().run == 1) return {};
     return fmt::format(
-        ". Each launch with --job {} counts as a requeue; a new submission needs another name",
-        orders_.job);
+        ". Each launch with --job {} counts as a requeue; a new submission needs another name{}",
+        orders_.job,
+        subjob_.empty() ? "" : ", and so does each subjob: put $PBS_ARRAY_INDEX in it");
   }
 
   void prepare(const fs::path& /*directory*/, const std::string& /*run_name*/,
@@ -236,6 +225,7 @@ class HostsAllocation final : public Allocation {
   }
 
   Orders& orders_;
+  const std::string subjob_ = core::process_environment("PBS_ARRAY_INDEX");
   std::optional<NamedRun> run_;
   std::optional<Noticeboard> board_;
   std::map<std::string, Process> remotes_;

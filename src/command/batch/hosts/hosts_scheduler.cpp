@@ -1,3 +1,4 @@
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -5,7 +6,11 @@
 
 #include "client/config/launcher.h"
 #include "command/batch/hosts/agent.h"
+#include "command/batch/hosts/flux_queue.h"
 #include "command/batch/hosts/hosts.h"
+#include "command/batch/hosts/member_process.h"
+#include "node/runtime/address.h"
+#include "node/runtime/handshake.h"
 
 namespace holdfast::tools {
 namespace {
@@ -80,31 +85,38 @@ class HostsScheduler final : public Scheduler {
 
   [[nodiscard]] std::optional<Launch> sign_of_life() const override { return std::nullopt; }
 
-  [[nodiscard]] Launch member_launch(const Noticeboard& board,
-                                     const MemberStep& step) const override {
+  [[nodiscard]] int run_step(const Noticeboard& board, const MemberStep& step) const override {
     const Ticket ticket{.job = Ticket::Job::kMemberProcess,
                         .board = board.path(),
+                        .host = core::host_name(),
                         .member = step.member,
                         .attempt = step.attempt,
-                        .variables = {step.variables.begin(), step.variables.end()}};
-    return {fill_in(orders_.on_hosts.mpi,
-                    {{"{hosts}", fmt::format("{}", fmt::join(step.nodes, ","))},
-                     {"{nodes}", std::to_string(step.nodes.size())},
-                     {"{tasks}", std::to_string(step.nodes.size() * step.tasks_per_node)},
-                     {"{tasks_per_node}", std::to_string(step.tasks_per_node)}},
-                    {installed_program(), "launch", as_option(ticket)}),
-            route_of_mpich(board)};
+                        .variables = {step.variables.begin(), step.variables.end()},
+                        .start = core::random_number()};
+    const std::vector<std::string>& mpi = orders_.on_hosts.mpi;
+    const uint32_t tasks = step.nodes.size() * step.tasks_per_node;
+    const Launch launcher{fill_in(mpi,
+                                  {{"{hosts}", fmt::format("{}", fmt::join(step.nodes, ","))},
+                                   {"{nodes}", std::to_string(step.nodes.size())},
+                                   {"{tasks}", std::to_string(tasks)},
+                                   {"{tasks_per_node}", std::to_string(step.tasks_per_node)}},
+                                  {installed_program(), "launch", as_option(ticket)}),
+                          route_of_mpich(board)};
+    const bool names_count = std::ranges::any_of(
+        mpi, [](const std::string& word) { return absl::StrContains(word, "{tasks"); });
+    return watch_member_processes(launcher, ticket, names_count ? tasks : 1, orders_.period);
   }
 
-  void end_earlier_steps(uint32_t /*member*/) const override {}
+  void end_earlier_steps(const Noticeboard& board, uint32_t member) const override {
+    if (std::filesystem::path(orders_.on_hosts.mpi.front()).filename() == "flux") {
+      cancel_queued_starts(orders_.on_hosts.mpi.front(), board, member);
+    }
+  }
 
-  // They hang in MPI, whose launcher may have gone with its node. A later attempt than the roster's
-  // may have begun already.
+  // They hang in MPI, whose launcher may have gone with its node.
   void end_outdated_processes(const Noticeboard& board, const Roster& roster) const override {
     signal_members(board, SIGKILL, [&](uint32_t member, uint32_t attempt) {
-      if (member >= roster.members.size()) return false;
-      const MemberRun& run = roster.members[member];
-      return attempt < run.attempt + (run.must_be_killed ? 1 : 0);
+      return is_outdated(roster, member, attempt);
     });
   }
 

@@ -11,7 +11,9 @@
 
 #include "client/config/launcher.h"
 #include "client/config/topology/host_lists.h"
+#include "command/batch/dispatch.h"
 #include "command/batch/hosts/commands.h"
+#include "command/batch/hosts/inheritance.h"
 #include "command/system/say.h"
 #include "command/system/shell_words.h"
 
@@ -30,9 +32,14 @@ Preset preset_of(const std::string& via) {
   if (via == "ssh") return {.remote = "ssh -o BatchMode=yes -o ConnectTimeout=20 {host} {command}"};
   if (via != "flux") return {};
   // Flux kills a job that loses a node, so each agent is a job. A probe must not wait for a core.
+  // By default it hides all GPUs from a job that asks for none, and ends a job 30 s after its first
+  // task.
   return {.remote =
-              "flux run --nodes=1 --ntasks=1 --requires=host:{host} -o cpu-affinity=off -o pmi=off",
-          .mpi = "flux run --nodes={nodes} --ntasks={tasks} --requires=host:{hosts}",
+              "flux run --nodes=1 --ntasks=1 --requires=host:{host} -o cpu-affinity=off "
+              "-o gpu-affinity=off -o pmi=off",
+          .mpi =
+              "flux run --nodes={nodes} --ntasks={tasks} --requires=host:{hosts} "
+              "-o gpu-affinity=off -o exit-timeout=none",
           .probe = "flux ping --count=1 {host}",
           .ends_with_first_host = true};
 }
@@ -98,6 +105,28 @@ decltype(HostOrders::hosts) hosts_with_tasks(const HostOptions& options) {
   }
   if (hosts.empty()) throw std::invalid_argument("the list of hosts is empty");
   return hosts;
+}
+
+// By the hosts that each member has in the list, so it has as many processes wherever it runs.
+std::vector<uint32_t> tasks_of_members(const decltype(HostOrders::hosts)& hosts,
+                                       const Orders& orders) {
+  std::vector<uint32_t> tasks;
+  auto first = hosts.begin();
+  for (const uint32_t width : share_nodes(hosts.size(), orders.spares, orders.nodes_by_member())) {
+    const uint32_t member = tasks.size();
+    const uint32_t given = orders.programs.at(orders.place_of(member).program).tasks_per_node;
+    const auto other = std::find_if(first, first + width,
+                                    [&](const auto& host) { return host.second != first->second; });
+    if (given == 0 && other != first + width) {
+      throw std::invalid_argument(fmt::format(
+          "member {} would have {} processes on {} and {} on {}; list its hosts equally often, or "
+          "give --tasks-per-node or --per-host",
+          member, first->second, first->first, other->second, other->first));
+    }
+    tasks.push_back(given > 0 ? given : first->second);
+    first += width;
+  }
+  return tasks;
 }
 
 std::vector<std::string> pattern_of(const char* option, const std::string& line,
@@ -192,6 +221,8 @@ HostOrders read_host_options(const HostOptions& options, const Orders& orders) {
       .routes_mpi = options.mpi.empty() && options.via != "flux",
       .ends_with_first_host = preset.ends_with_first_host};
   if (made.probe.empty()) made.probe = fill_in(made.remote, {}, {"true"});
+  made.member_tasks = tasks_of_members(made.hosts, orders);
+  note_umask_and_limits(made);
   if (options.time_limit > core::Duration{}) {
     made.time_limit = options.time_limit;
     made.ends_at = time_since_1970() + options.time_limit;
