@@ -7,6 +7,7 @@ They must have its umask and its other limits too. In the control the daemons ha
 
 import os
 import resource
+import subprocess
 
 from place import CONTROL
 from site_without_slurm import Site
@@ -22,7 +23,7 @@ def scenario(site):
         resource.setrlimit(name, (soft, resource.getrlimit(name)[1]))
     site.boot("ssh", 2)
     site.write("deep.c", DEEP)
-    assert site.run("n0", "cc -o deep deep.c") == 0
+    subprocess.run(["cc", "-o", "deep", "deep.c"], cwd=site.root, check=True)
     site.write("work", "#!/bin/bash\n./deep && echo has $(umask) $(ulimit -Sn) $(ulimit -Sl).\n")
     for name, options in ("ranks", ""), ("members", "--members 1"):
         code, output = site.play_script(

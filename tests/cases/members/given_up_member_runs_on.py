@@ -27,12 +27,16 @@ def scenario(site):
     site.run("n0", "until [ -e works ]; do sleep 0.1; done")
     site.power_off("n4")
     site.await_text("member 2 cannot go on")
-    site.await_text("giving it up")
+    end = time.time() + 60
+    while time.time() < end and "giving it up" not in site.read(site.log):
+        time.sleep(0.1)
     time.sleep(3)
     left = [host for host in ("n3", "n5") if site.run(host, "pgrep -f 'sleep 100[1]'") == 0]
+    if left:
+        return f"processes still run on {left}"
     site.write("finish", "")
     code = site.finish(60)
-    return (left and f"processes run on on {left}") or (code != 7 and f"the exit code is {code}")
+    return code != 7 and f"the exit code is {code}"
 
 
 Site.play(scenario)

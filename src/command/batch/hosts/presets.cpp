@@ -39,7 +39,7 @@ Preset preset_of(const std::string& via) {
               "-o gpu-affinity=off -o pmi=off",
           .mpi =
               "flux run --nodes={nodes} --ntasks={tasks} --requires=host:{hosts} "
-              "-o gpu-affinity=off -o exit-timeout=none",
+              "-o gpu-affinity=off -o exit-timeout=none -o exit-on-error",
           .probe = "flux ping --count=1 {host}",
           .ends_with_first_host = true};
 }
