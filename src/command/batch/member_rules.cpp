@@ -64,7 +64,6 @@ std::string restart_or_give_up(Roster& roster, uint32_t member, uint32_t code,
     return fmt::format("member {} {}; restarting it", member, fault);
   }
   run.exit_code = code;
-  roster.has_failing_member = true;
   return fmt::format("member {} {}; giving it up, after {} failures from {}", member, fault,
                      run.failures, run.step ? fmt::format("step {}", *run.step) : "its start");
 }
@@ -159,7 +158,6 @@ std::optional<std::string> end_vain_waits(Roster& roster, const Evidence& eviden
     roster.members[member].exit_code = 1;
     roster.members[member].must_be_killed = true;
   }
-  roster.has_failing_member = true;  // So their work is saved, whatever became of the first.
   return fmt::format("ending the {} {}, which {} only waited for {} since a member was given up{}",
                      left.size() == 1 ? "member" : "members", fmt::join(left, ", "),
                      left.size() == 1 ? "has" : "have", in_seconds(evidence.hung_after),
