@@ -21,7 +21,7 @@ def scenario(place):
         hang = f'fopen("{place.root}/loading", "w"); {until_touched(place, "never")}'
         disk = compiled.library(place.root + "/disk.so", DISK, "-DON_READ=" + hang)
         preload = f"LD_PRELOAD={os.environ.get('LD_PRELOAD', '')} {disk}"
-        settings = place.saving(dir=place.root + "/second")
+        settings = place.saving(dir=place.root + "/second", snapshot_every=1800)
         second = place.ranks(3, ["env", preload, HOLDFAST, "serve"], **settings)
         until(lambda: place.has("loading"), "the second job's restore")
         for rank in second:

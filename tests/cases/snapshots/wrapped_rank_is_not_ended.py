@@ -21,7 +21,7 @@ WRAPPER = f"""export OMP_NUM_THREADS=1
 {"exec" if CONTROL else ""} "$PYTHON" model.py
 """
 output = play(
-    """sbatch --nodes=6 job.sbatch --respawn sh wrapper.sh
+    """HOLDFAST_SNAPSHOT_EVERY=1800 sbatch --nodes=6 job.sbatch --respawn sh wrapper.sh
     await test -e ready-5-0; export HOLDFAST_DIR=holdfast-1
     holdfast put state saved; holdfast snapshot
     touch crash-1; await test -e ready-1-1; sleep 2; touch crash-{0..5}

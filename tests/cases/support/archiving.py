@@ -11,6 +11,7 @@ AS_STRANGER = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
 
 def spawn(job, name, series, **how):
     settings = {"dir": f"{job.root}/{name}", "snapshot_dir": series, "restore": series}
+    settings["snapshot_every"] = 1800  # It may take over from a store that has not saved.
     return job.spawn(0, 1, retry_for=60, **settings, **how)
 
 
