@@ -3,7 +3,7 @@
 # Needs: slurm.
 # Rank 1 reaches the bad step first, and its restart rejoins before the others die. It is not a restart
 # that waits, and it is not ended as stranded either, as the missing rank was never restarted.
-# A file is in the way of later saves, or the job would be requeued before its ranks die.
+# The disk is too full for later saves, or the job would be requeued before its ranks die.
 # In the control all die at once.
 
 from slurm import CONTROL, give_up, play, verdict
@@ -19,7 +19,7 @@ with holdfast.open(retry_for=300) as store:
 output = play(
     f"""sbatch --nodes=6 job.sbatch --respawn --requeue $PYTHON model.py
     await test -e ready-5-0; export HOLDFAST_DIR=holdfast-1
-    holdfast put state saved; holdfast snapshot; mv holdfast-1/snapshots kept; touch holdfast-1/snapshots
+    holdfast put state saved; holdfast snapshot; head -c 5M /dev/zero >holdfast-1/snapshots/fill || true
     holdfast drain n5; power_off n5
     await grep -q 'no spare is ready' slurm-1.out
     {"" if CONTROL else "touch crash-1; await test -e ready-1-1"}
@@ -29,6 +29,7 @@ output = play(
     {"model.py": MODEL},
     ["KillWait=1"],
     timeout=110,
+    before="mkdir -p holdfast-1/snapshots && mount -t tmpfs -o size=4m none holdfast-1/snapshots",
 )
 print("\n".join(line[:200] for line in output.splitlines()))
 if "load it with" not in output or "rank 4 ended with code 9" not in output:

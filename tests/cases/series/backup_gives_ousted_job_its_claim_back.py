@@ -23,7 +23,9 @@ def trial(place, rolls_back, is_sticky=False):
 
     def other(name):
         program = place.python(OTHER % name)
-        job = place.rank(0, 1, program, dir=f"{place.dir}-{name}", **place.saving(snapshot_every=3600))
+        job = place.rank(
+            0, 1, program, dir=f"{place.dir}-{name}", **place.saving(snapshot_every=3600)
+        )
         assert job.wait(60) == 0, job.output()
 
     other("earlier")

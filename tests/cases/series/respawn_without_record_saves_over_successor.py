@@ -27,7 +27,7 @@ def trial(place, keep):
     rank = int(job.output().split("PID")[1].split()[0])
     os.kill(rank, signal.SIGSTOP)
     if not CONTROL:
-        settings = place.saving(dir=place.dir + "-other", snapshot_keep=keep)
+        settings = place.saving(dir=place.dir + "-other", snapshot_keep=keep, snapshot_every=3600)
         other = place.rank(0, 1, place.python(OTHER), **settings)
         assert other.wait(60) == 0, other.output()
     os.remove(place.dir + "/holdfast.job")

@@ -21,7 +21,9 @@ OTHER = "import holdfast\nwith holdfast.open() as store: store.put('state', b'%s
 def scenario(place):
     def other(name):
         program = place.python(OTHER % name)
-        job = place.rank(0, 1, program, dir=f"{place.dir}-{name}", **place.saving(snapshot_every=3600))
+        job = place.rank(
+            0, 1, program, dir=f"{place.dir}-{name}", **place.saving(snapshot_every=3600)
+        )
         assert job.wait(60) == 0, job.output()
 
     for has_saved in (True, False):

@@ -24,7 +24,12 @@ await_file("die")
 
 
 def outlive_the_others(place, is_restart, work):
-    job = place.run(6, RANK.format(is_restart=is_restart, work=work), "--respawn", **place.saving(snapshot_every=1800))
+    job = place.run(
+        6,
+        RANK.format(is_restart=is_restart, work=work),
+        "--respawn",
+        **place.saving(snapshot_every=1800),
+    )
     until(lambda: place.has("ready"), "rank 5 to open")
     code, *said = place.tool("drain", "node5")
     assert code == 0, said
