@@ -130,6 +130,8 @@ struct Checkpoints {
     checked(run(holdfast_checkpoints_wait, seconds_of(timeout)));
   }
 
+  void give_up(int64_t step) const { checked(run(holdfast_checkpoints_give_up, step)); }
+
   [[nodiscard]] std::optional<int64_t> parts_of(int64_t step) const {
     return step_in(run(holdfast_checkpoints_parts_of, step));
   }
@@ -199,6 +201,7 @@ void define_checkpoints(py::module_& module) {
       .def("start_put_fields", &Checkpoints::put_fields<holdfast_checkpoints_start_put_fields>)
       .def("put_file", &Checkpoints::put_file)
       .def("wait", &Checkpoints::wait)
+      .def("give_up", &Checkpoints::give_up)
       .def("parts_of", &Checkpoints::parts_of)
       .def("get_field", &Checkpoints::get_field)
       .def("get_fields", &Checkpoints::get_fields)

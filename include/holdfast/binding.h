@@ -79,6 +79,11 @@ HOLDFAST_API holdfast_result holdfast_ledger_give_back_added(holdfast_ledger* le
 /* Another handle, which has read nothing. Each refuses a trim that the other would. */
 HOLDFAST_API holdfast_result holdfast_log_new_reader(holdfast_log* log, holdfast_log** reader);
 
+/* For an adapter that knows that a save has failed, and that none of its writers will put to it
+ * again. Erases what this handle's life has put of the step, unless that is whole. */
+HOLDFAST_API holdfast_result holdfast_checkpoints_give_up(holdfast_checkpoints* checkpoints,
+                                                          int64_t step);
+
 /* Waits until the store's background puts have ended, and leaves their failures to later calls.
  * If it is interrupted, they go on. */
 HOLDFAST_API holdfast_result holdfast_await_background_puts(holdfast_store* store);

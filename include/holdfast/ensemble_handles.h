@@ -4,6 +4,8 @@
 #include <iterator>
 #include <optional>
 #include <ranges>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "holdfast/array.h"
@@ -26,10 +28,14 @@ class Claim {
   // `more` is a list of payloads, such as a std::vector<std::string>.
   template <std::ranges::forward_range List = std::initializer_list<Bytes>>
   Expected<bool> finish(Bytes result, const List& more) {
-    static_assert(std::is_lvalue_reference_v<std::ranges::range_reference_t<const List>>,
-                  "the list must hold its payloads");
+    std::vector<std::string> copies;  // A view may make each element in the place of the last.
+    for (auto&& element : more) {
+      const Bytes each = element;
+      copies.emplace_back(std::string_view(static_cast<const char*>(each.data), each.size));
+    }
     std::vector<holdfast_payload> payloads;
-    for (const Bytes each : more) payloads.push_back({each.data, each.size});
+    payloads.reserve(copies.size());
+    for (const std::string& each : copies) payloads.push_back({each.data(), each.size()});
     return truth(holdfast_ledger_finish_with(ledger_, &claim_, result.data, result.size,
                                              payloads.data(), payloads.size()));
   }

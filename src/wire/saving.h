@@ -89,11 +89,13 @@ struct SavePlan {
   std::vector<MemoryShare> memory_shares;
   uint64_t replaces = 0;  // The launch whose ranks had all died, if their restarts began this one.
   Numbering numbering;
+  uint64_t limits = 0;  // A hash of HOLDFAST_LIMITS.
 
   [[nodiscard]] bool is_of_turn(const std::string& turn) const {
     return owner && owner->turn == turn;
   }
-  HOLDFAST_FIELDS(series, lineage, source, tenant, owner, memory_shares, replaces, numbering)
+  HOLDFAST_FIELDS(series, lineage, source, tenant, owner, memory_shares, replaces, numbering,
+                  limits)
 };
 
 // How far a job that saves itself has come with its last snapshot.

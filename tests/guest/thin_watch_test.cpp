@@ -55,9 +55,17 @@ class ThinWatches : public testing::Test {
   void pass(Duration span) {
     for (const Time end = now_ + span; now_ < end; now_ += std::chrono::milliseconds(100)) {
       for (ThinWatch& watch : watches_) {
-        if (auto reports = watch.review(*view_, now_); !reports.empty()) apply({.thin = reports});
+        std::vector<ThinState> reports = watch.review(*view_, now_);
+        if (reports.empty()) continue;
+        const std::vector<ThinEnds> ends = take_plain_ends(reports, *view_);
+        apply({.thin = reports, .thin_ends = ends});
       }
     }
+  }
+  void open(size_t storer, ThinBeat& beat) {
+    ASSERT_EQ(send(storer, beat), Told::kNotYet);
+    pass(std::chrono::milliseconds(100));
+    ASSERT_EQ(send(storer, beat), Told::kAdmitted);
   }
   [[nodiscard]] ThinState state() const { return present_state(*view_, kThin); }
 
@@ -69,18 +77,21 @@ class ThinWatches : public testing::Test {
   ThinBeat second_{.numbering = kNumbering, .rank = kThin, .nonce = 2};
 };
 
-TEST_F(ThinWatches, AHealthyRankCostsNoView) {
+TEST_F(ThinWatches, AHealthyRankCostsOneBitAndNoViewOnceItHasOpened) {
   EXPECT_EQ(send(1, first_), Told::kNotYet);
+  open(0, first_);
   for (int beats = 0; beats < 10; ++beats) {
     EXPECT_EQ(send(0, first_), Told::kAdmitted);
     EXPECT_EQ(send(0, second_), Told::kNotYet);
     pass(kThinBeatPeriod);
   }
-  EXPECT_EQ(view_->epoch(), Epoch{});
+  EXPECT_EQ(view_->epoch().value, 1);
+  EXPECT_THAT(view_->thin_states(), IsEmpty());
+  EXPECT_THAT(crew_image_of(*view_).thin_ends, IsEmpty());
 }
 
 TEST_F(ThinWatches, OnlyAFreeNameProvesAnExit) {
-  send(0, first_);
+  open(0, first_);
   watches_[0].on_parted(first_, now_);
   pass(2 * kThinSilence);
   EXPECT_EQ(state().standing, Standing::kSilent);
@@ -91,7 +102,7 @@ TEST_F(ThinWatches, OnlyAFreeNameProvesAnExit) {
 }
 
 TEST_F(ThinWatches, AStorersOwnPauseProvesNothing) {
-  send(0, first_);
+  open(0, first_);
   pass(kThinBeatPeriod);
   now_ += 10 * kThinSilence;
   pass(kThinBeatPeriod);
@@ -99,7 +110,7 @@ TEST_F(ThinWatches, AStorersOwnPauseProvesNothing) {
 }
 
 TEST_F(ThinWatches, ARestartShutsOutItsPredecessor) {
-  send(0, first_);
+  open(0, first_);
   pass(2 * kThinSilence);
   EXPECT_EQ(send(0, second_), Told::kNotYet);
   pass(kThinBeatPeriod);
@@ -110,7 +121,7 @@ TEST_F(ThinWatches, ARestartShutsOutItsPredecessor) {
 }
 
 TEST_F(ThinWatches, AnOldHostCannotUndoAMove) {
-  send(0, first_);
+  open(0, first_);
   ThinState late = state();
   late.standing = Standing::kSilent;
   ++first_.turn;
@@ -118,18 +129,33 @@ TEST_F(ThinWatches, AnOldHostCannotUndoAMove) {
     send(1, first_);
     pass(kThinBeatPeriod);
   }
-  EXPECT_EQ(view_->epoch().value, 1);
+  EXPECT_EQ(view_->epoch().value, 2);
   apply({.thin = {late}});
   EXPECT_EQ(state().host, Member{{1}});
   EXPECT_EQ(state().standing, Standing::kUp);
 }
 
 TEST_F(ThinWatches, AMateReportsARankThatWentWithItsHost) {
-  send(0, first_);
+  open(0, first_);
   apply({.dead = {Member{{0}}}});
   pass(kThinSilence - kThinBeatPeriod);
   EXPECT_EQ(state().standing, Standing::kUp);
   pass(2 * kThinBeatPeriod);
+  EXPECT_EQ(state().standing, Standing::kSilent);
+}
+
+TEST_F(ThinWatches, AMateAwaitsAndAdmitsARankThatHasYetToOpen) {
+  apply({.dead = {Member{{0}}}});
+  pass(std::chrono::seconds(299));
+  EXPECT_EQ(state().standing, Standing::kUp);
+  open(1, first_);
+  EXPECT_EQ(state().host, Member{{1}});
+  EXPECT_EQ(send(1, second_), Told::kNotYet);
+}
+
+TEST_F(ThinWatches, AMateGivesUpARankThatNeverOpens) {
+  apply({.dead = {Member{{0}}}});
+  pass(std::chrono::seconds(301));
   EXPECT_EQ(state().standing, Standing::kSilent);
 }
 

@@ -135,13 +135,36 @@ TEST(GoingBack, OnlyTheFirstProcessOfANumberedLifeDiscards) {
 
 TEST(GoingBack, ARunningModelGoesBackByAResumeAndNotByAPut) {
   ThreeSteps model;
-  model.save(model.old, 2, 7);
+  EXPECT_THAT([&] { model.old.put(2, 0, {7}); }, names_at_most());
   EXPECT_THAT(model.steps(), ElementsAre(1, 2, 3));
+  EXPECT_THAT(model.old.lives_in(2), ElementsAre(1, 1));
   EXPECT_THAT(model.old.lives_in(3), ElementsAre(1, 1));
   EXPECT_EQ(model.old.resume(2, 1), 1);
   model.save(model.old, 2, 2);
   EXPECT_EQ(model.start().resume(3), 2);
   EXPECT_THAT(model.old.lives_in(2), ElementsAre(2, 2));
+}
+
+TEST(GoingBack, ASaveThatHasBegunCanBeFinishedBelowTheLatestStep) {
+  ThreeSteps model;
+  ASSERT_EQ(model.old.put(4, 0, {1}), Status::kOk);
+  model.save(model.old, 5, 1);
+  EXPECT_EQ(model.old.put(4, 1, {1}), Status::kOk);
+  EXPECT_THAT(model.steps(), ElementsAre(3, 4, 5));
+}
+
+TEST(GoingBack, GivingUpErasesOnlyTheUnfinishedSaveOfItsOwnLife) {
+  ThreeSteps model;
+  for (const int64_t step : {3, 4}) model.old.put(step, 0, {7});
+  for (const int64_t step : {3, 4}) model.old.saved().give_up(step);
+  EXPECT_THAT(model.old.lives_in(3), ElementsAre(1, 1));
+  EXPECT_EQ(model.job.keys_with("part/").size(), 6);
+  ModelProcess& next = model.start();
+  next.resume(2);
+  next.put(4, 0, {2});
+  model.old.saved().give_up(4);
+  next.put(4, 1, {2});
+  EXPECT_THAT(next.lives_in(4), ElementsAre(2, 2));
 }
 
 // It passes for a late process of that life, so its resume discards nothing.
@@ -216,6 +239,52 @@ TEST(GoingBack, ARankThatWasLeftOutDiscardsNothingThatTheOthersSavedSince) {
     EXPECT_THAT(model.steps(), ElementsAre(1, 2));
     model.save(*ranks[0], 3, 2);
   });
+}
+
+TEST(GoingBack, ARankThatMissedALifeDiscardsItsStepsOnlyOnceItHasResumed) {
+  for (const bool has_new_handle : {false, true}) {
+    ThreeSteps model;
+    const std::vector<ModelProcess*> all = start_all_ranks(model);
+    const std::vector<ModelProcess*> others(all.begin(), all.end() - 1);
+    const std::vector<int64_t> plain(all.size(), kHighestStep);
+    ModelProcess& away = *all.back();
+    ASSERT_THAT(meet_at_most(model.job, all, plain), testing::Each(3));
+    away.process.die();
+    ASSERT_THAT(meet_at_most(model.job, others, {1, 1, 1, 1, 1}), testing::Each(1));
+    for (const int64_t step : {2, 3}) model.save(*all[0], step, 2);
+    if (has_new_handle) away.free_handle();
+    for (const int64_t at_most : {1, 1, 2}) {
+      EXPECT_EQ(status_of([&] { away.saved().resume_all(model.job.time, at_most); }),
+                Status::kConflict);
+    }
+    EXPECT_THAT(model.steps(), ElementsAre(1, 2, 3));
+
+    model.job.restart(away.process.member()->rank);
+    ASSERT_THAT(meet_at_most(model.job, all, plain), testing::Each(3));
+    if (has_new_handle) away.free_handle();
+    std::vector<int64_t> limits = plain;
+    limits.back() = 2;
+    EXPECT_THAT(meet_at_most(model.job, all, limits), testing::Each(2));
+  }
+}
+
+// The last rank goes back just before the first one arrives at the barrier, and then dies.
+TEST(GoingBack, AResumeGivesNoStepThatWasDiscardedBeforeItsBarrierOpened) {
+  ThreeSteps model;
+  std::vector<ModelProcess*> ranks = start_all_ranks(model);
+  ModelProcess& last = *ranks.back();
+  ranks.pop_back();
+  for (size_t rank = 1; rank < ranks.size(); ++rank) {
+    ASSERT_FALSE(ranks[rank]->saved().resume_all(model.job.time));
+  }
+  ranks[0]->process.at([](const Call& call) { return call.op == Op::kAdd; },
+                       [&] {
+                         EXPECT_FALSE(last.saved().resume_all(model.job.time, 2));
+                         last.process.die();
+                         return PartFault::kNone;
+                       });
+  EXPECT_THAT(meet_at_most(model.job, ranks, std::vector(ranks.size(), kHighestStep)),
+              testing::Each(2));
 }
 
 TEST(GoingBack, TheListOfStepsHasOnlyWholeOnes) {

@@ -239,15 +239,40 @@ TEST_F(Logs, AnErasureTakesRecordsAfterTheLengthAndSparesTheNextLog) {
   RecipeRemains remains("n");
   std::erase_if(job_.table,
                 [&](const auto& row) { return !remains.defers(row.first, row.second.version); });
+  ASSERT_EQ(job_.table.size(), 4);
+  remains.erase_roots(process_);
   ASSERT_EQ(job_.table.size(), 3);
   ASSERT_EQ(log_.end(), 0);
-  remains.erase_roots(process_);
   other_.append("next");
   std::erase_if(job_.table, [&](const auto& row) {
     return remains.was_deferred(row.first, row.second.version);
   });
   EXPECT_EQ(texts_of(log_.read(0, 9, job_.time)), Texts{"next"});
   EXPECT_EQ(job_.table.size(), 2);
+  EXPECT_EQ(remains.keys_of_ended_logs(), 4);
+}
+
+TEST_F(Logs, OneOfTwoErasuresCountsEachKeyThatTheLogHadAtItsEnd) {
+  for (const int64_t trimmed : {0, 2, 5}) {
+    job_.table.clear();
+    RecordLog log(process_, "n");
+    for (int record = 0; record < 5; ++record) log.append("old");
+    RecipeRemains first("n");
+    RecipeRemains second("n");
+    for (const auto& [key, row] : job_.table) {
+      ASSERT_TRUE(first.defers(key, row.version) && second.defers(key, row.version));
+    }
+    log.trim(trimmed);
+    process_.at([](const Call& call) { return call.op == Op::kErase; },
+                [&] {
+                  other_.append("late");
+                  return FakeProcess::Fault::kNone;
+                });
+    first.erase_roots(process_);
+    second.erase_roots(process_);
+    EXPECT_EQ(first.keys_of_ended_logs(), 1 + 6 - trimmed);
+    EXPECT_EQ(second.keys_of_ended_logs(), 0);
+  }
 }
 
 }  // namespace

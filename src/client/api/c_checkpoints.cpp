@@ -6,6 +6,7 @@
 #include "client/api/boundary.h"
 #include "client/api/checkpoint_handle.h"
 #include "client/api/translate.h"
+#include "holdfast/binding.h"
 #include "holdfast/ensemble.h"
 
 using namespace holdfast::core;
@@ -181,6 +182,13 @@ holdfast_result holdfast_checkpoints_resume_group_at_most(holdfast_checkpoints* 
     const ResumeNote life = processes.share(begin, /*must_agree=*/false);
     checkpoints->checkpoints.join(life.id);
     return resumed_from(checkpoints, life.base);
+  });
+}
+
+holdfast_result holdfast_checkpoints_give_up(holdfast_checkpoints* checkpoints, int64_t step) {
+  return guarded([&] {
+    usable(checkpoints).checkpoints.give_up(step);
+    return result_of(HOLDFAST_OK);
   });
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/log_keys.h"
 #include "base/memory_reserve.h"
 #include "client/api/failure.h"
 #include "client/api/scanner.h"
@@ -26,7 +27,8 @@ using namespace std::chrono_literals;
 constexpr size_t kWindowCalls = 4096;
 constexpr size_t kErasedPagesAtOnce = 32;
 
-// Keys of one range that are erased by one write, whose value stays small.
+// Keys of one range that are erased by one write, whose value stays small. Either all are
+// records of logs, or none is.
 using List = std::span<const ItemView>;
 
 std::vector<List> lists_of(List items) {
@@ -36,6 +38,7 @@ std::vector<List> lists_of(List items) {
   for (size_t next = 0; next < items.size();) {
     const size_t first = next;
     for (size_t bytes = 0; next < items.size() && bytes < kListBytes; ++next) {
+      if (is_record_key(items[next].key) != is_record_key(items[first].key)) break;
       bytes += items[next].key.size() + kMostBytesBesideKey;
     }
     lists.push_back(items.subspan(first, next - first));
@@ -78,6 +81,12 @@ class Eraser {
     }
     finish_until(0);
     return erased_;
+  }
+
+  // The records that later runs erase are among these.
+  void count_logs(int64_t keys) {
+    erased_ += keys;
+    counts_records_ = false;
   }
 
   void persist(absl::FunctionRef<void()> work) {
@@ -142,7 +151,7 @@ class Eraser {
       const List list = started.lists[index];
       const Outcome outcome = settled(started.answers->outcomes[index], list.front().key);
       if (outcome.status == Status::kOk || outcome.status == Status::kConflict) {
-        erased_ += outcome.number;
+        count(list.front().key, outcome.number);
         failing_since_.reset();
       } else {
         for (const ItemView& item : list) open.push_back(&item);
@@ -206,7 +215,7 @@ class Eraser {
       if (outcome.is_lost && options_.knows_lost) throw Failure(HOLDFAST_LOST);
       is_below_floor_ = is_refused_below_floor(outcome);
       if (status == Status::kOk || status == Status::kConflict || status == Status::kNotFound) {
-        if (status == Status::kOk) ++erased_;
+        if (status == Status::kOk) count(targets[index]->key, 1);
         failing_since_.reset();
       } else {
         open.push_back(targets[index]);
@@ -215,6 +224,10 @@ class Eraser {
     }
     if (failure != Status::kOk) tolerate(failure);
     return open;
+  }
+
+  void count(std::string_view key, int64_t keys) {
+    if (counts_records_ || !is_record_key(key)) erased_ += keys;
   }
 
   void tolerate(Status status) {
@@ -235,6 +248,7 @@ class Eraser {
   Duration patience_;
   std::deque<StartedPage> started_;
   int64_t erased_ = 0;
+  bool counts_records_ = true;
   bool is_below_floor_ = false;                     // By the last erase of a single key.
   std::optional<Clock::time_point> failing_since_;  // With no progress in between.
 };
@@ -262,6 +276,7 @@ int64_t erase_prefix(Session& session, const std::string& prefix, Duration retry
   SessionClient client(session, SessionClient::Caller::kTask);
   eraser.persist([&] { recipes.erase_roots(client); });
   if (recipes.has_deferred()) {
+    eraser.count_logs(recipes.keys_of_ended_logs());
     Scanner second(session.endpoint(), session.ranges(), prefix);
     erased = eraser.run(second, [&](const ItemView& item) {
       return !recipes.was_deferred(item.key, item.version) || remains.take(item.key);

@@ -171,6 +171,10 @@ std::shared_ptr<Session> open_thin_session(RankOptions& options, const CallOptio
     }
     session->on_leaving([=] { marks.mark_thin_left(self, life); });
   }
+  session->on_closed([reporter = LauncherReporter(options),
+                      own = CloseReport{session->known_news()->launch, config.programs_rank()}] {
+    reporter.tell(own);
+  });
   session->set_place(options.itself);
   session->log_to(
       [events = EventLog(config.dir, "rank " + std::to_string(session->rank()), config.site.node)](
@@ -287,6 +291,9 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
     report.stage = Stage::kClosed;
     report.saving = state;
     reporter.tell(report);
+  });
+  session->on_closed([reporter, own = CloseReport{plan.lineage.launch, config.programs_rank()}] {
+    reporter.tell(own);
   });
   news->start();
   // The most needed threads come first, as there may not be room for all.

@@ -107,6 +107,8 @@ class Session {
   void on_leaving(std::function<void()> note) { note_left_ = std::move(note); }
   // Called once, if this rank sees the end of a job that saves itself.
   void on_last_save(std::function<void(const SaveState&)> note) { note_end_ = std::move(note); }
+  // Likewise. `note` runs when a close has seen the job end.
+  void on_closed(std::function<void()> note) { note_closed_ = std::move(note); }
   [[nodiscard]] bool is_interrupted() const;
   [[nodiscard]] std::vector<Rank> down_ranks();
   // The same object for as long as nothing changes.
@@ -181,6 +183,7 @@ class Session {
   std::mutex news_mutex_;
   std::shared_ptr<const CrewNews> news_ = std::make_shared<const CrewNews>();
   std::function<void()> note_left_;
+  std::function<void()> note_closed_;
   std::function<void(const SaveState&)> note_end_;
   SessionClient client_{*this};
   SessionClient read_only_client_{*this, SessionClient::Caller::kReadOnlyUser};

@@ -45,9 +45,12 @@ void Session::close(Duration timeout, Told told) {
     client_.give_up_seat();
     hand_over(Leaving::kInGoodOrder, /*interruptible=*/false);
   }
+  const ReserveAccess access(Need::kVital);
+  const auto heard = decode_value<ThinEnd>(way_out_.last_words());
+  if (closes && note_closed_ && (heard ? heard->cause == ThinEnd::Cause::kClosed : has_job_ended()))
+    note_closed_();
   give_verdict(told);
   if (!closes || (local_ != nullptr && (!autosaver_ || has_job_ended()))) return;
-  const auto heard = decode_value<ThinEnd>(way_out_.last_words());
   bool was_put_out =
       heard && heard->cause == ThinEnd::Cause::kReplaced && !heard->saving.series.empty();
   if (autosaver_) local_->inspect([&](const Peer& peer) { was_put_out = peer.replaced(); });

@@ -9,6 +9,7 @@
 #include "node/bootstrap/thin_gather.h"
 #include "node/directory/launcher_marks.h"
 #include "node/guest/own_job.h"
+#include "node/guest/thin_places.h"
 #include "node/runtime/clock.h"
 #include "protocol/peer/peer.h"
 #include "wire/codec.h"
@@ -19,12 +20,13 @@ namespace {
 constexpr Duration kThinJoinSlice = std::chrono::milliseconds(100);
 
 // Nothing at the deadline.
-std::optional<Outcome> await_admission(Endpoint& job, const RankConfig& config, Time deadline) {
+std::optional<Outcome> await_admission(Endpoint& job, const RankConfig& config,
+                                       const std::atomic<Time>& deadline) {
   const auto answer = std::make_shared<std::optional<Outcome>>();  // Under the endpoint's lock.
   job.start({.op = Op::kJoin}, [answer](Outcome&& outcome) { *answer = std::move(outcome); });
   while (!job.drive([&] { return answer->has_value(); }, kThinJoinSlice)) {
     if (config.interrupted && config.interrupted()) throw StartError("open was interrupted");
-    if (read_clock() >= deadline) return std::nullopt;
+    if (read_clock() >= deadline.load()) return std::nullopt;
   }
   return *answer;
 }
@@ -91,12 +93,17 @@ ThinRank join(const RankOptions& options, JobChoice& choice) {
                               .rank = {config.rank},
                               .may_join = std::bind_front(&JobChoice::may_join, &choice)}}};
   if (config.all_gather) guest.thin->job = ThinGather(config).follow();
-  const Time deadline = after(read_clock(), config.open_timeout);
+  const auto deadline = std::make_shared<std::atomic<Time>>();
+  const auto renew = [deadline, timeout = config.open_timeout] {
+    *deadline = after(read_clock(), timeout);
+  };
+  renew();
+  guest.thin->on_restoring = renew;  // The storers end a restore that does not advance.
   // The job that answers first may be the last one in this directory, and about to end.
-  for (; read_clock() < deadline; std::this_thread::sleep_for(kThinJoinSlice)) {
-    guest.timeout = deadline - read_clock();
+  for (; read_clock() < deadline->load(); std::this_thread::sleep_for(kThinJoinSlice)) {
+    guest.timeout = deadline->load() - read_clock();
     std::unique_ptr<Endpoint> job = config.all_gather ? attach(guest) : attach_to_own_job(guest);
-    const std::optional<Outcome> answer = await_admission(*job, config, deadline);
+    const std::optional<Outcome> answer = await_admission(*job, config, *deadline);
     if (!answer) break;
     if (answer->status == Status::kInvalid) throw StartError(std::string(answer->value.bytes()));
     if (const auto self = decode_value<Member>(answer->value)) return {std::move(job), *self};
@@ -105,7 +112,7 @@ ThinRank join(const RankOptions& options, JobChoice& choice) {
   }
   throw StartError(fmt::format(
       "the job in {:?} has not admitted rank {} in time: another process is that rank, or the job "
-      "is still restoring, or has ended; check HOLDFAST_RANK, or raise HOLDFAST_TIMEOUT",
+      "has ended; check HOLDFAST_RANK, or raise HOLDFAST_TIMEOUT",
       config.dir, config.programs_rank().value));
 }
 
@@ -134,6 +141,7 @@ std::unique_ptr<LocalRank> start_beside_thin_ranks(
   if (config.all_gather) own.all_gather = gather.emplace(config).among_storers();
   std::unique_ptr<LocalRank> rank;
   try {
+    check_thin_ranks_fit(config.numbering, {config.rank});
     rank = start(own);
   } catch (const StartError& error) {
     if (gather) {

@@ -85,6 +85,14 @@ void LauncherReporter::tell(StoreReport report, bool has_launched, bool is_seate
   }
 }
 
+// Only the launcher that has started this rank judges its exit.
+void LauncherReporter::tell(const CloseReport& report) const {
+  if (!inbox_.empty() && send_report(inbox_, report)) return;
+  for (const pid_t id : ancestors()) {
+    if (send_report(inbox_name_of(id), report, id)) return;
+  }
+}
+
 void LauncherReporter::leave_again() const {
   const std::lock_guard lock(unheard_->mutex);
   if (!unheard_->open_store) return;

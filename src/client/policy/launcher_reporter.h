@@ -19,6 +19,7 @@ class LauncherReporter {
   [[nodiscard]] StoreReport report_on(const View& view, StoreReport::Stage stage) const;
   // Throws StartError if its launcher runs on this host, and cannot be told of a new store.
   void tell(StoreReport report, bool has_launched = false, bool is_seated = false) const;
+  void tell(const CloseReport& report) const;
   // For a store that is open and has reached no launcher, once its directory has lost files.
   void leave_again() const;
 

@@ -151,7 +151,8 @@ class Barrier {
     const CrewPtr crew = client_.crew();
     const std::optional<uint32_t> lacking = try_to_decide();
     if (!lacking) return;
-    watch({{counter_key(*lacking), counters_[*lacking].version}}, deadline,
+    watch({{counter_key(*lacking), counters_[*lacking].version}},
+          std::min(deadline, strays_awaited_until_),
           [&] { return client_.crew()->epoch() != crew->epoch(); });
   }
 
@@ -200,7 +201,8 @@ class Barrier {
     while (true) {
       const CrewPtr crew = client_.crew();
       read_open_counters();
-      const auto lacking = counters_that_lack([&](Rank rank) { return crew->works(rank); });
+      strays_awaited_until_ = kNever;
+      const auto lacking = counters_that_lack([&](Rank rank) { return is_awaited(*crew, rank); });
       if (!lacking.empty()) return lacking.front();
       // A rank is left out only if it was down while its counter was read.
       if (absent_of(crew->all_ranks()).empty() || client_.crew()->epoch() == crew->epoch()) {
@@ -208,6 +210,14 @@ class Barrier {
         return std::nullopt;
       }
     }
+  }
+
+  bool is_awaited(const Crew& crew, Rank rank) {
+    if (crew.works(rank)) return true;
+    const Time now = client_.now();
+    const Time until = client_.strays().awaited_until(crew, rank, now);
+    if (until > now) strays_awaited_until_ = std::min(strays_awaited_until_, until);
+    return until > now;
   }
 
   void read_open_counters() {
@@ -273,6 +283,7 @@ class Barrier {
   Epoch marked_in_;                // When it last saw its mark.
   Time check_at_{};
   uint32_t checks_ = 0;
+  Time strays_awaited_until_ = kNever;  // The first such time, of those that have yet to arrive.
   bool fills_counter_ = false;
   std::optional<std::string> made_late_;
   bool has_decided_ = false;
@@ -293,8 +304,11 @@ std::optional<std::vector<Rank>> pass_barrier(Client& client, const std::string&
   return Barrier(client, name, Barrier::IfErased::kWait).pass(deadline);
 }
 
-bool has_barrier_opened(Client& client, const std::string& name) {
-  return client.get(attendance_key(client, name)).status == Status::kOk;
+std::optional<bool> was_at_barrier(Client& client, const std::string& name) {
+  SharedRecord<Attendance> attendance(client, attendance_key(client, name));
+  attendance.read();
+  if (attendance.version() == 0) return std::nullopt;
+  return !std::ranges::binary_search(attendance->absent, client.member().value().rank);
 }
 
 }  // namespace holdfast::core

@@ -11,6 +11,7 @@ std::optional<std::vector<Rank>> barrier(Client& client, const std::string& name
 // The same for the library's own barriers, whose names are hidden. Only ranks may call it.
 std::optional<std::vector<Rank>> pass_barrier(Client& client, const std::string& name,
                                               Time deadline);
-bool has_barrier_opened(Client& client, const std::string& name);
+// Whether this rank was among those that arrived. Nothing unless the barrier has opened.
+std::optional<bool> was_at_barrier(Client& client, const std::string& name);
 
 }  // namespace holdfast::core

@@ -33,11 +33,15 @@ bool has_part(const SavedStep& save, uint32_t part, const std::set<uint64_t>& ow
 
 }  // namespace
 
-void check_not_below_base(const CheckpointSeries& series, const CheckpointRecord& state,
-                          int64_t step) {
-  if (!state.life.began_above(step) || state.whole_steps_above(step) == 0) return;
-  refuse_low_step(series, state, step,
-                  fmt::format("the model has resumed from step {}", state.life.base.number));
+// The steps that a replaced writer saved after its successor had asked for the latest do not count.
+void check_goes_forward(const CheckpointSeries& series, const CheckpointRecord& state,
+                        int64_t step) {
+  const auto is_passed = [&](const SavedStep& save) {
+    return save.is_whole && save.id.number > step &&
+           (save.life == state.life.id || state.life.began_above(step));
+  };
+  if (std::ranges::none_of(state.steps, is_passed)) return;
+  refuse_low_step(series, state, step, "a restart would resume from a higher step");
 }
 
 void refuse_part(const CheckpointSeries& series, std::string_view cause) {
@@ -246,12 +250,12 @@ SavedStep CheckpointWriter::find_or_begin_save(Record& record, const Put& put,
   while (true) {
     const auto begin = [&](CheckpointRecord& state) {
       check_life(state);
-      check_not_below_base(series_, state, put.step);
-      check_would_be_kept(state, put.step);
       if (state.unfinished(put.step) != nullptr) return false;
+      check_goes_forward(series_, state, put.step);
+      check_would_be_kept(state, put.step);
       const SavedStep next = new_save(put.step);
       if (next.parts > 1 && is_ahead(state, put.part, own) &&
-          !has_room_to_run_ahead(client_, state, keep_, put.shape.bytes())) {
+          !has_room_to_run_ahead(series_, state, keep_, put.shape.bytes())) {
         return false;
       }
       state.parts = next.parts;

@@ -105,8 +105,8 @@ struct PutInDoubt : CallFailed {
 };
 
 // Throws std::invalid_argument for a put that goes back, as the next resume would pass over it.
-void check_not_below_base(const CheckpointSeries& series, const CheckpointRecord& state,
-                          int64_t step);
+void check_goes_forward(const CheckpointSeries& series, const CheckpointRecord& state,
+                        int64_t step);
 // Throws the Conflict of a put.
 [[noreturn]] void refuse_part(const CheckpointSeries& series, std::string_view cause);
 

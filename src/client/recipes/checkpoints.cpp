@@ -1,6 +1,7 @@
 #include "client/recipes/checkpoints.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "client/recipes/barrier.h"
 #include "client/recipes/hidden_keys.h"
@@ -24,8 +25,14 @@ void check_parts_of_life(const CheckpointSeries& series, const CheckpointRecord&
                   series.name(), state.parts, series.parts()));
 }
 
-std::string barrier_of(const CheckpointSeries& series, const ModelLife& life) {
-  return hidden_key(series.name(), fmt::format("life/{}", life.id));
+std::string barrier_of(const CheckpointSeries& series, uint64_t life) {
+  return hidden_key(series.name(), fmt::format("life/{}", life));
+}
+
+// A rank may have gone further back, and then opened this life's barrier by its death. Any other
+// later life must not hold a rank back, as its fellows may have returned and be waiting for it.
+bool has_lost_its_base(const ModelLife& life, const CheckpointRecord& present) {
+  return present.life.id != life.id && life.base.save != 0 && present.find(life.base) == nullptr;
 }
 
 }  // namespace
@@ -93,6 +100,7 @@ ModelLife Checkpoints::enter(const CheckpointRecord& state) {
                     series_.name(), life.base.number));
   }
   write_in(life.id, /*is_alone=*/false);
+  for (const SavedStep& step : state.steps) known_lives_.insert(step.life);
   return life;
 }
 
@@ -103,6 +111,7 @@ void Checkpoints::write_in(uint64_t life, bool is_alone) {
   resumed_life_ = life;
   awaited_life_ = 0;
   going_back_ = {};
+  known_lives_ = {life};
   ranks_.clear();
 }
 
@@ -167,19 +176,33 @@ void Checkpoints::join(uint64_t life) {
 bool Checkpoints::is_gathering(const ModelLife& life) {
   // A reset may have taken the key that shows the barrier to be open.
   if (life.kind != Kind::kAllRanks || life.losses != client_.crew()->losses()) return false;
-  return life.id == awaited_life_ || !has_barrier_opened(client_, barrier_of(series_, life));
+  return life.id == awaited_life_ ||
+         !was_at_barrier(client_, barrier_of(series_, life.id)).has_value();
 }
 
 Checkpoints::GoingBack Checkpoints::lives_to_cut(int64_t at_most) {
   GoingBack going{at_most};
   const Record record = series_.read();
-  for (const SavedStep& step : record->steps) going.lives.insert(step.life);
-  if (!is_gathering(record->life)) going.lives.insert(record->life.id);
+  std::vector<uint64_t> lives;  // The newest first.
+  if (!is_gathering(record->life)) lives.push_back(record->life.id);
+  for (const SavedStep& step : std::views::reverse(record->steps)) {
+    if (lives.empty() || lives.back() != step.life) lives.push_back(step.life);
+  }
+  // A reset may have taken the attendance, but a handle that has resumed knows its own lives.
+  const bool may_have_attended = resumed_life_ == 0 || client_.crew()->losses() == 0;
+  bool has_resumed_since = false;
+  for (const uint64_t life : lives) {
+    std::optional<bool> has_attended = true;
+    if (!has_resumed_since && !known_lives_.contains(life))
+      has_attended = was_at_barrier(client_, barrier_of(series_, life));
+    if (has_attended.value_or(may_have_attended)) going.lives.insert(life);
+    has_resumed_since = has_attended.value_or(false);
+  }
   return going;
 }
 
-// False if this rank must begin the next life. One that was paused in its call must not discard
-// what the others have saved since they went back.
+// False if this rank must begin the next life. One that was paused before or in its call must not
+// discard what the others have saved since they went back.
 bool Checkpoints::may_meet_in(const CheckpointRecord& state) {
   const int64_t at_most = going_back_.at_most;
   bool has_old = false;
@@ -190,7 +213,6 @@ bool Checkpoints::may_meet_in(const CheckpointRecord& state) {
   }
   if (!has_old && !state.life.began_above(at_most) && is_gathering(state.life)) return true;
   if (!has_new) return false;
-  going_back_ = {};
   throw CallFailed({Status::kConflict},
                    fmt::format("others have resumed the checkpoints {:?} without this rank, and "
                                "have saved steps above {} since; to keep those, resume again "
@@ -216,10 +238,12 @@ std::optional<ModelLife> Checkpoints::resume_all(Time deadline, int64_t at_most)
                                 [&](const CheckpointRecord& state) { return may_meet_in(state); });
     check_parts_of_life(series_, *record);
     awaited_life_ = record->life.id;
-    auto met = pass_barrier(client_, barrier_of(series_, record->life),
+    auto met = pass_barrier(client_, barrier_of(series_, record->life.id),
                             std::min(deadline, client_.now() + kLifeCheckPeriod));
+    const bool has_joined = met && std::ranges::binary_search(*met, self->rank) &&
+                            !has_lost_its_base(record->life, *series_.read());
     if (met) awaited_life_ = 0;
-    if (met && std::ranges::binary_search(*met, self->rank)) {
+    if (has_joined) {
       const ModelLife life = enter(*record);
       ranks_ = std::move(*met);
       return life;
@@ -259,6 +283,20 @@ void Checkpoints::put(CheckpointWriter& writer, int64_t step, int64_t part, cons
   }
 }
 
+void Checkpoints::give_up(int64_t step) {
+  check_may_write();
+  const auto is_it = [step, life = resumed_life_.load()](const SavedStep& save) {
+    return !save.is_whole && save.id.number == step && save.life == life;
+  };
+  Record record = series_.read();
+  series_.change(record, [&](CheckpointRecord& state) {
+    if (std::ranges::none_of(state.steps, is_it)) return false;
+    state.drop_if(is_it);
+    return true;
+  });
+  series_.erase_dropped(record);
+}
+
 // A step of one part cannot mix two lives, so its writer need not resume.
 void Checkpoints::begin_by_put(int64_t step) {
   Record record = series_.read();
@@ -285,7 +323,7 @@ void Checkpoints::begin_by_put(int64_t step) {
     }
     state.begin(next, series_.parts(), kHighestStep);
     state.life.base = seen_step_.value_or(state.life.base);
-    check_not_below_base(series_, state, step);  // Such a put replaces no writer.
+    check_goes_forward(series_, state, step);  // Such a put replaces no writer.
     return true;
   });
   seen_life_ = next.id;

@@ -43,6 +43,9 @@ class Checkpoints {
   void put(CheckpointWriter& writer, int64_t step, int64_t part, const ArrayShape& shape,
            const char* elements);
 
+  // Discards the step's unfinished save, to which no writer of this life will put again.
+  void give_up(int64_t step);
+
   std::optional<int64_t> latest();
   std::vector<int64_t> steps();  // The whole ones, in rising order.
   // Nothing unless the step is whole. Steps with another number of parts than this handle's can be
@@ -64,7 +67,8 @@ class Checkpoints {
   using Record = CheckpointSeries::Record;
   using Kind = ModelLife::Kind;
 
-  // What a resume_all and its repeats may discard: the higher steps of the lives before the call.
+  // What a resume_all and its repeats may discard: the higher steps of the lives before the call,
+  // but not of those that have begun without this rank since it last resumed.
   struct GoingBack {
     int64_t at_most = kHighestStep;
     std::set<uint64_t> lives;
@@ -100,8 +104,9 @@ class Checkpoints {
   CallMutex mutex_;  // For the rest.
   std::shared_ptr<CheckpointWriter> writer_;
   std::atomic<bool> has_resumed_once_ = false;
-  uint64_t awaited_life_ = 0;  // Of a resume_all that has not ended well.
-  GoingBack going_back_;       // Likewise.
+  uint64_t awaited_life_ = 0;       // Of a resume_all that has not ended well.
+  GoingBack going_back_;            // Likewise.
+  std::set<uint64_t> known_lives_;  // Those on record when it last resumed.
   std::vector<Rank> ranks_;
   // For a handle of one part that does not resume:
   std::optional<uint64_t> seen_life_;  // At its last `latest`, or its own.

@@ -16,6 +16,7 @@
 #include "client/recipes/finish_turns.h"
 #include "client/recipes/held_claims.h"
 #include "client/recipes/recent_heads.h"
+#include "client/recipes/strays.h"
 #include "client/recipes/unfinished_uploads.h"
 #include "client/recipes/unsettled_writes.h"
 #include "client/recipes/untold_appends.h"
@@ -149,6 +150,7 @@ class Client {
   HeldClaims& held_claims() { return held_claims_; }
   UntoldClaims& untold_claims() { return untold_claims_; }
   RecentHeads& recent_heads() { return recent_heads_; }
+  Strays& strays() { return strays_; }
   FinishTurns& finish_turns() { return finish_turns_; }
   UnfinishedUploads& unfinished_uploads() { return unfinished_uploads_; }
 
@@ -178,6 +180,7 @@ class Client {
   UntoldClaims untold_claims_;
   FinishTurns finish_turns_;
   RecentHeads recent_heads_;
+  Strays strays_;
   std::array<CallMutex, 16> key_mutexes_;
 };
 

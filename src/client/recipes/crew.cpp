@@ -51,6 +51,16 @@ bool Crew::has_finished(Rank rank) const {
 
 bool Crew::works(Rank rank) const { return is_up(rank) && !has_finished(rank); }
 
+const Stranding* Crew::stranding_of(Rank rank) const {
+  if (!image_.numbering.is_thin(rank) || has_finished(rank) ||
+      std::ranges::binary_search(image_.gone, rank)) {
+    return nullptr;
+  }
+  const uint32_t node = image_.numbering.node_of(rank);
+  const auto found = std::ranges::lower_bound(image_.strandings, node, {}, &Stranding::node);
+  return found != image_.strandings.end() && found->node == node ? &*found : nullptr;
+}
+
 Incarnation Crew::incarnation_of(Rank rank) const {
   const auto restart = std::ranges::lower_bound(image_.restarted, rank, {}, &Member::rank);
   return restart != image_.restarted.end() && restart->rank == rank ? restart->incarnation

@@ -40,6 +40,8 @@ class Crew {
   }
   // Whether the rank is up, and has called neither close nor leave.
   [[nodiscard]] bool works(Rank rank) const;
+  // Null unless the rank is thin, has yet to finish, and may be down only as its storers are.
+  [[nodiscard]] const Stranding* stranding_of(Rank rank) const;
   // Whether it is down, replaced or of another job. Nothing is known of this job's guests.
   [[nodiscard]] bool has_failed(const Owner& owner) const;
   // The same, or it has closed.

@@ -400,7 +400,7 @@ std::pair<size_t, Takeovers::Verdict> Ledger::pick(const TaskPage& page) {
   const bool is_anothers = !page.slots.empty() && !has_claimed_here_;
   if (is_anothers && busy_pages_met_ < kLooksForOwnPage && !pages_.grows()) return {};
   for (size_t place = page.slots.size(); place < pages_.tasks_in(here_); ++place) {
-    if (pages_.has_task(here_, page, place)) return {place, {kTake}};
+    if (pages_.has_task(here_, page, place)) return {place, takeovers_.judge_first_try()};
   }
   return {};
 }

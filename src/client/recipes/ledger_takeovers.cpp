@@ -86,10 +86,15 @@ bool Takeovers::is_self(const Owner& owner) const {
   return self_.is_rank && owner.fields() == self_.fields();
 }
 
+Takeovers::Verdict Takeovers::judge_first_try() {
+  using enum Verdict::Action;
+  return {is_storer(*client_.crew(), self_) && second_tries_.awaits_repair() ? kLeave : kTake};
+}
+
 Takeovers::Verdict Takeovers::judge(uint64_t task, const TaskPage& page, size_t place) {
   using enum Verdict::Action;
   const TaskSlot& slot = page.slots[place];
-  if (slot.stage == TaskSlot::Stage::kFree) return {kTake};
+  if (slot.stage == TaskSlot::Stage::kFree) return judge_first_try();
   if (slot.is_finished() || slot.has_failed()) {
     sightings_.erase(task);
     return {};
@@ -169,6 +174,7 @@ Takeovers::Verdict::Action Takeovers::weigh_lapsed_lease(const Crew& crew,
                                                          std::span<const TaskTry> tries,
                                                          Duration waited) {
   using enum Verdict::Action;
+  if (!is_storer(crew, self_)) return kTake;
   const std::vector<Member> fellows = fellows_in(crew, tries);
   const auto is_own = [&](const TaskTry& each) { return is_self(each.owner); };
   if (fellows.empty() || std::ranges::any_of(tries, is_own)) return kTake;
@@ -188,7 +194,7 @@ Takeovers::Verdict::Action Takeovers::weigh_lapsed_lease(const Crew& crew,
 // every pause.
 Takeovers::Verdict::Action Takeovers::weigh_one_silence(const Crew& crew) {
   using enum Verdict::Action;
-  if (!survives_two_crashes(crew)) return kTake;
+  if (!is_storer(crew, self_) || !survives_two_crashes(crew)) return kTake;
   return second_tries_.look({}).may_lose_data ? kLeave : kTakeListed;
 }
 
@@ -200,7 +206,7 @@ Takeovers::Verdict::Action Takeovers::weigh(const Crew& crew, std::span<const Ta
   };
   const size_t silences = count_apart(crew, tries, is_silent);
   const bool has_crashed = std::ranges::any_of(tries, &TaskTry::has_crashed);
-  if (!is_storer(crew, self_)) return kTake;
+  if (!self_.is_rank) return kTake;
   if (!has_crashed && !is_put_back && silences == 0) return weigh_lapsed_lease(crew, tries, waited);
 
   // A silence never fails a task. After a crash, a silence is most likely the next one.
@@ -226,6 +232,7 @@ Takeovers::Verdict::Action Takeovers::weigh(const Crew& crew, std::span<const Ta
 Takeovers::Verdict::Action Takeovers::weigh_risk(const Crew& crew, std::span<const TaskTry> tries,
                                                  bool is_put_back, Duration waited) {
   using enum Verdict::Action;
+  if (!is_storer(crew, self_)) return kTake;
   const bool has_crashed = std::ranges::any_of(tries, &TaskTry::has_crashed);
   const SecondTries::Risk risk = second_tries_.look(fellows_in(crew, tries));
   // Tasks that one process had together are kept apart, as only one of them may be to blame.

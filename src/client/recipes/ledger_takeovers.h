@@ -25,6 +25,7 @@ class Takeovers {
 
   void set_max_crashes(uint64_t count) { max_crashes_ = count; }
   Verdict judge(uint64_t task, const TaskPage& page, size_t place);
+  Verdict judge_first_try();
   // For kTakeListed, which is to be entered before the next verdict.
   SecondTries& second_tries() { return second_tries_; }
   // This process, as the owner of a claim that it makes now.

@@ -190,7 +190,7 @@ SecondTries::Risk SecondTries::look(std::span<const Member> fellows) {
     if (std::ranges::count(going, entry.owner.member) == 0) going.push_back(entry.owner.member);
   }
   const std::span<const Member> others = std::span(going).subspan(1);
-  const Time now = client_.now();
+  Epoch epoch;
   Risk risk{.has_company = others.size() > fellows.size()};
   client_.inspect_view([&](const View& view) {
     const Safety safety(view, {}, blocks_, ranges_asked_);
@@ -202,14 +202,38 @@ SecondTries::Risk SecondTries::look(std::span<const Member> fellows) {
     risk.awaits_silent = std::ranges::any_of(view.suspended(), [&](Rank rank) {
       return view.state(rank).standing == Standing::kSilent;
     });
-    const std::pair repair(view.epoch(), blocks_.unsafe);
-    if (std::exchange(repair_, repair) != repair) repair_moved_ = now;
+    epoch = view.epoch();
   });
-  repair_moved_ = std::min(repair_moved_, now);
-  if (risk.margin == CrashMargin::kAfterRepair && now - repair_moved_ >= kStuckRepair) {
+  if (is_repair_stuck(epoch) && risk.margin == CrashMargin::kAfterRepair) {
     risk.margin = CrashMargin::kNone;
   }
   return risk;
+}
+
+bool SecondTries::is_repair_stuck(Epoch epoch) {
+  const Time now = client_.now();
+  const std::pair repair(epoch, blocks_.unsafe);
+  if (std::exchange(repair_, repair) != repair) repair_moved_ = now;
+  repair_moved_ = std::min(repair_moved_, now);
+  return now - repair_moved_ >= kStuckRepair;
+}
+
+// A calm job makes no call for this, and a repaired one asks once in each view.
+bool SecondTries::awaits_repair() {
+  const CrewPtr crew = client_.crew();
+  if (needs_no_repair_in_ == crew->epoch()) return false;
+  CrashMargin margin = CrashMargin::kEnough;
+  if (crew->domains_with_deaths() > 1) {
+    count_blocks();
+    const Member self = client_.member().value();
+    client_.inspect_view([&](const View& view) {
+      const Safety safety(view, {}, blocks_, ranges_asked_);
+      margin = std::max(margin_of_view(view, self, {}), margin_of_blocks(view, safety, self, {}));
+    });
+  }
+  if (margin == CrashMargin::kAfterRepair && !is_repair_stuck(crew->epoch())) return true;
+  needs_no_repair_in_ = crew->epoch();
+  return false;
 }
 
 bool SecondTries::has_own() const {

@@ -36,6 +36,10 @@ class SecondTries {
   // Reads the list, and judges a crash of this rank together with those on it, and with the
   // `fellows` that still run the same task.
   Risk look(std::span<const Member> fellows);
+  // Whether ranks have died in several domains, and repair is still making up for them where this
+  // rank's crash would stop a range or endanger a block. Tasks may have killed them, so it should
+  // begin none.
+  bool awaits_repair();
   // These two go by what `look` has read. `enter` fails if the list has changed since.
   [[nodiscard]] bool has_own() const;
   bool enter(uint64_t claim, uint64_t lease_ms);
@@ -59,6 +63,7 @@ class SecondTries {
   static SharedRecord<List> list_of(Client& client);
   void read_running();
   void count_blocks();
+  bool is_repair_stuck(Epoch epoch);
 
   Client& client_;
   SharedRecord<List> list_;
@@ -71,6 +76,7 @@ class SecondTries {
   Time blocks_due_ = Time::min();
   std::pair<Epoch, uint64_t> repair_;  // How far it has come: the view, and the unsafe blocks.
   Time repair_moved_ = kNever;
+  std::optional<Epoch> needs_no_repair_in_;
 };
 
 }  // namespace holdfast::core

@@ -100,9 +100,9 @@ class Respawner {
     return tools::Exit{exit.rank, *code, exit.signal};
   }
 
-  bool restarts(const tools::Exit& exit) {
+  bool restarts(const tools::Exit& exit, bool is_after_close) {
     const int code = shell_code(exit);
-    if (exit.ok() || !notes_.may_restart(exit.rank.value) ||
+    if (exit.ok() || is_after_close || !notes_.may_restart(exit.rank.value) ||
         !budgets_[exit.rank].spend(code, notes_.is_held_up(exit.rank.value))) {
       ended_.insert_or_assign(exit.rank, exit);
       return false;
@@ -217,8 +217,9 @@ class RankWatch {
     if (respawner_ && respawner_->is_latecomer(rank)) return false;
     const auto has_closed = std::make_shared<bool>();
     const auto read = [has_closed, rank, own = own_, size = size_] {
-      *has_closed = has_closed_with(rank, own.last_record(size),
-                                    core::LauncherMarks(own.directory()).numbering());
+      const std::optional<core::JobRecord> record = own.last_record(size);
+      *has_closed = (record && own.inbox().has_heard({record->launch().value, rank})) ||
+                    has_closed_with(rank, record, core::LauncherMarks(own.directory()).numbering());
     };
     return core::look_unless_it_hangs(read) && *has_closed;
   }
@@ -230,7 +231,7 @@ class RankWatch {
       const std::optional<tools::Exit> settled = respawner_->settle(exit);
       if (!settled) return false;
       exit = *settled;
-      if (respawner_->restarts(exit)) return true;
+      if (respawner_->restarts(exit, is_after_close)) return true;
       exit = respawner_->what_counts(exit);
     }
     if (!exit.ok()) tools::say("holdfast: {}\n", to_text(exit));

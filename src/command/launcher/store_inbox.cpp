@@ -32,6 +32,7 @@ bool StoreInbox::read_to_end(Letter& letter) {
   const bool has_ended = bytes == 0 || errno != EAGAIN;
   const auto report = core::decode<core::StoreReport>(letter.bytes);
   if (report) merge(*report);
+  if (const auto close = core::decode<core::CloseReport>(letter.bytes)) closes_.insert(*close);
   return has_ended;
 }
 
@@ -68,6 +69,12 @@ std::vector<core::StoreReport> StoreInbox::stores() {
   take_mail();
   const std::scoped_lock lock(mutex_);
   return stores_;
+}
+
+bool StoreInbox::has_heard(const core::CloseReport& report) {
+  take_mail();
+  const std::scoped_lock lock(mutex_);
+  return closes_.contains(report);
 }
 
 }  // namespace holdfast::tools

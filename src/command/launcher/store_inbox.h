@@ -2,6 +2,7 @@
 
 #include <list>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,7 @@ class StoreInbox {
   void take_mail();  // Call it often, or ranks find the socket's queue full.
   void add(const core::StoreReport& report);
   std::vector<core::StoreReport> stores();  // Oldest first.
+  bool has_heard(const core::CloseReport& report);
 
  private:
   struct Letter {
@@ -33,6 +35,7 @@ class StoreInbox {
   std::vector<core::ExposedSocket> listeners_;
   std::list<Letter> unfinished_;
   std::vector<core::StoreReport> stores_;
+  std::set<core::CloseReport> closes_;
 };
 
 }  // namespace holdfast::tools

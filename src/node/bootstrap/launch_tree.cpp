@@ -37,6 +37,7 @@ std::string LaunchTree::build_view() {
   root_ = roster->root;
   Outset& outset = roster->outset;
   outset.plan.lineage.launch = launch_of(secret()).value;
+  outset.plan.limits = config.hash_of_limits();
   try {
     const auto layout = std::make_shared<const Layout>(std::move(roster->sites), config.copies);
     view_ = View::launch(layout, roster->addresses, outset.first_generation,

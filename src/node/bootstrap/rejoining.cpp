@@ -61,6 +61,7 @@ ViewPtr Rejoining::join(const JobRecord& job, Channel& gateway) {
                                  life_name(job.launch().value, view->member(rank_).incarnation));
   if (move == Move::kNone || start_.config.restarts.value_or(0) == 0)
     reject_if_running(secret, *view);
+  checks.check_limits();
   const std::optional<Address> address = checks.address(reached);
   if (!address || !checks.suits_restore()) return nullptr;
   const Address& old_address = view->state(rank_).address;

@@ -15,6 +15,13 @@ void RestartChecks::check_batch_job() const {
   throw StartError(job_.identity->batch_job.refusal_of(own));
 }
 
+void RestartChecks::check_limits() const {
+  if (start_.config.hash_of_limits() == view_.plan().limits) return;
+  throw StartError(fmt::format(
+      "this restart of rank {} and its job differ in HOLDFAST_LIMITS; give it the job's",
+      start_.config.programs_rank().value));
+}
+
 bool RestartChecks::suits_restore() const {
   if (view_.restore().shares.empty()) return true;
   const RankConfig& config = start_.config;
@@ -26,8 +33,9 @@ bool RestartChecks::suits_restore() const {
   if (!view_.restore().failure.empty()) throw StartError(view_.restore().failure);
   start_.obstacle = fmt::format(
       "the job is still restoring a snapshot, and rank {} is not known to have the same one; give "
-      "it the job's HOLDFAST_RESTORE, or raise HOLDFAST_TIMEOUT to outlast the restore",
+      "it the job's HOLDFAST_RESTORE, or wait for the end of the restore",
       start_.config.programs_rank().value);
+  start_.renew_deadline();  // The others end a restore that does not advance.
   return false;
 }
 

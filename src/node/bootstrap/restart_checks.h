@@ -12,6 +12,7 @@ class RestartChecks {
       : start_(start), job_(job), view_(view) {}
 
   void check_batch_job() const;
+  void check_limits() const;
   // A rank with another snapshot, or with none, joins only once the others have loaded its share.
   [[nodiscard]] bool suits_restore() const;
   // This rank's address on the job's network. `reached` is the one from which it found the job.

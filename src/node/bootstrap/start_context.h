@@ -59,6 +59,7 @@ class StartContext {
   Duration scatter(Duration length);
   [[nodiscard]] bool expired() const { return net.reactor.now() >= deadline_; }
   [[nodiscard]] Duration time_left() const { return deadline_ - net.reactor.now(); }
+  void renew_deadline() { deadline_ = after(net.reactor.now(), config.open_timeout); }
   // Throws, saying that `obstacle` outlasted the timeout.
   [[noreturn]] void time_out() const;
   [[nodiscard]] std::string timeout_text() const;

@@ -30,16 +30,23 @@ std::vector<fs::path> entries_of_folder(const fs::path& folder) {
   return paths;
 }
 
+// The kernel keeps it, so the launcher need not run meanwhile.
+bool send_letter(const std::string& inbox, std::string_view bytes, pid_t listener) {
+  const ExposedSocket link = connect_locally(inbox);
+  if (!link || (listener != 0 && process_at(link) != listener)) return false;
+  return std::cmp_equal(send(link.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), bytes.size());
+}
+
 }  // namespace
 
 std::string inbox_name_of(pid_t launcher) { return fmt::format("holdfast-inbox/of/{}", launcher); }
 
-// The kernel keeps it, so the launcher need not run meanwhile.
 bool send_report(const std::string& inbox, const StoreReport& report, pid_t listener) {
-  const ExposedSocket link = connect_locally(inbox);
-  if (!link || (listener != 0 && process_at(link) != listener)) return false;
-  const std::string bytes = encode(report);
-  return std::cmp_equal(send(link.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), bytes.size());
+  return send_letter(inbox, encode(report), listener);
+}
+
+bool send_report(const std::string& inbox, const CloseReport& report, pid_t listener) {
+  return send_letter(inbox, encode(report), listener);
 }
 
 ReportFolder::ReportFolder(const fs::path& directory, const std::string& name)

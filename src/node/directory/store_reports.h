@@ -31,11 +31,20 @@ struct StoreReport {
   HOLDFAST_FIELDS(launch, stage, directory, saving, replaces, size_of_job, is_direct)
 };
 
+// A rank's `close` has seen its store end. The job's record may say so only later.
+struct CloseReport {
+  uint64_t launch = 0;
+  Rank rank;  // As the program counts.
+  auto operator<=>(const CloseReport&) const = default;
+  HOLDFAST_FIELDS(launch, rank)
+};
+
 // Of the socket by which a launcher is found by descendants that lack its variables.
 std::string inbox_name_of(pid_t launcher);
 
 // False if no process of this user takes it on this host. If `listener` is not 0, it must be that.
 bool send_report(const std::string& inbox, const StoreReport& report, pid_t listener = 0);
+bool send_report(const std::string& inbox, const CloseReport& report, pid_t listener = 0);
 
 // One launcher's folder in HOLDFAST_DIR. Nothing here throws.
 class ReportFolder {

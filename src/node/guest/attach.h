@@ -19,6 +19,8 @@ struct ThinPlace {
   // Asked of the job on record, or of nothing, whenever the directory is read for a job to join. It
   // may throw ThinRefused.
   std::function<bool(const std::optional<JobRecord>&)> may_join;
+  // Runs under the endpoint's lock, each time that a join is put off by a restore.
+  std::function<void()> on_restoring;
 };
 
 // A reason not to wait for a job any longer.

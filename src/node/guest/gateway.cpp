@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/guest/thin_places.h"
 #include "node/runtime/listener.h"
 #include "node/runtime/socket.h"
 
@@ -25,11 +26,21 @@ bool shows_exit(const Connection& ended, Time now) {
 // A guest whose host has lost power never closes, so one that is silent makes room. One that is at
 // work is asked to move, as dropping it would leave its writes unknown. Meanwhile it has a spare
 // place, and is dropped only if it stays while those run out.
+// The node's thin ranks have places of their own, and never move for another.
 bool Gateway::free_a_place() {
-  const size_t places = std::min<size_t>(socket_allowance() / 16, GuestWriteIds::kMostGrants - 1);
-  if (guests_.size() <= places) return true;
-  const bool has_spare =
-      guests_.size() <= std::min<size_t>(2 * places, GuestWriteIds::kMostGrants - 1);
+  const Numbering& numbering = view_().numbering();
+  size_t kept = places_for_thin_ranks(numbering, self_.rank);  // And not taken by one.
+  const size_t most = GuestWriteIds::kMostGrants - 1 - kept;
+  std::vector<ClientPtr> movable;
+  for (const ClientPtr& guest : guests_) {
+    const bool has_own_place =
+        kept > 0 && guest->beat && numbering.is_thin(guest->beat->rank) &&
+        numbering.node_of(guest->beat->rank) == numbering.node_of(self_.rank);
+    has_own_place ? void(--kept) : movable.push_back(guest);
+  }
+  const size_t places = kept + std::min(socket_allowance() / 16, most);
+  if (movable.size() <= places) return true;
+  const bool has_spare = movable.size() <= kept + std::min(socket_allowance() / 16 * 2, most);
   const auto is_joining = [&](const ClientPtr& guest) {
     return reactor_.now() < guest->joining_until;
   };
@@ -38,17 +49,17 @@ bool Gateway::free_a_place() {
     const Time since = has_spare ? heard : std::min(heard, guest->asked_to_move);
     return std::max(since + kPromisedBound, guest->joining_until);
   };
-  if (const ClientPtr& first = *std::ranges::min_element(guests_, {}, kept_until);
+  if (const ClientPtr& first = *std::ranges::min_element(movable, {}, kept_until);
       kept_until(first) <= reactor_.now()) {
     first->connection->send_last(GuestMove{});  // Or it would take another idle guest's place.
     dismiss(first);
     return true;
   }
   const auto stays = [](const ClientPtr& guest) { return guest->asked_to_move == kNever; };
-  const ClientPtr idlest = *std::ranges::min_element(guests_, {}, [&](const ClientPtr& guest) {
+  const ClientPtr idlest = *std::ranges::min_element(movable, {}, [&](const ClientPtr& guest) {
     return std::tuple(!stays(guest), is_joining(guest), guest->connection->last_heard());
   });
-  if (std::cmp_less_equal(std::ranges::count_if(guests_, stays), places)) return has_spare;
+  if (std::cmp_less_equal(std::ranges::count_if(movable, stays), places)) return has_spare;
   if (is_joining(idlest)) return false;
   idlest->asked_to_move = reactor_.now();
   answer(idlest, GuestMove{});

@@ -49,6 +49,7 @@ Guest::Guest(const GuestConfig& config)
   if (config.thin) {
     thin_.emplace(ThinBeat{
         .numbering = config.thin->numbering, .rank = config.thin->rank, .nonce = mark_.number});
+    thin_->on_restoring = config.thin->on_restoring;
   }
   const Time deadline = after(reactor_.tick(), config.timeout);
   // An interruption must outlast the attempt that it ends.
@@ -61,7 +62,7 @@ Guest::Guest(const GuestConfig& config)
   if (knows_job) {
     job_ = *config.thin->job;
     has_chosen_job_ = true;
-    find_first_gateway(patient, deadline);
+    find_home_gateway(patient, deadline);
   } else {
     await_job(patient, deadline);
   }
@@ -69,10 +70,8 @@ Guest::Guest(const GuestConfig& config)
   has_chosen_job_ = true;
   if (config.through) {
     narrow_to(*config.through, config);
-  } else if (!config.node.empty()) {
-    move_home(config);
+    find_first_gateway(config, std::max(deadline, reactor_.tick() + kGuestSilence));
   }
-  if (!gateway_) find_first_gateway(config, std::max(deadline, reactor_.tick() + kGuestSilence));
   if (Descriptor held = Descriptor::of_file(open_at(AT_FDCWD, directory_.path().c_str(), O_PATH)))
     held_directory_ = std::make_shared<const Descriptor>(std::move(held));
   attached_ = true;
@@ -98,10 +97,13 @@ void Guest::await_job(const GuestConfig& config, Time deadline) {
                         config.dir));
       }
       job_ = std::move(*job);
-      return find_first_gateway(config, deadline);
+      return find_home_gateway(config, deadline);
     } catch (const StartError&) {
       review_.cancel();
       search_.reset();
+      // That job may have ended just after it answered, and nothing of it holds for the next.
+      has_end_notice_ = job_ended_ = false;
+      if (thin_) thin_->end = {};
       const auto meeting = directory_.read_meeting();
       // The meeting goes once the record is there.
       const auto job = directory_.read_job();
@@ -113,6 +115,13 @@ void Guest::await_job(const GuestConfig& config, Time deadline) {
         reactor_, [] { return false; }, std::min(reactor_.now() + pause, deadline),
         config.interrupted);
   }
+}
+
+void Guest::find_home_gateway(const GuestConfig& config, Time deadline) {
+  find_first_gateway(config, deadline);
+  if (config.through || config.node.empty()) return;
+  move_home(config);
+  if (!gateway_) find_first_gateway(config, std::max(deadline, reactor_.tick() + kGuestSilence));
 }
 
 // Calls through a rank of the guest's own node cross the network once less, and the two fail
@@ -132,17 +141,27 @@ void Guest::move_home(const GuestConfig& config) {
   search_.emplace(
       reactor_, only, Address{}, [this](ConnectionPtr got) { use(std::move(got)); }, pace());
   wait_interruptibly(
-      reactor_, [&] { return gateway_ || search_->all_refused(); }, reactor_.tick() + patience(),
+      reactor_, [&] { return has_search_ended(); }, reactor_.tick() + patience(),
       config.interrupted);
 }
+
+// A rank that answers ends the search, though it may hang up in the same moment.
+bool Guest::has_search_ended() const { return !search_ || search_->all_refused(); }
 
 void Guest::find_first_gateway(const GuestConfig& config, Time deadline) {
   // A thin rank may have found a dead job, and must look at the directory again for its own.
   if (thin_ && !has_chosen_job_) deadline = std::min(deadline, reactor_.tick() + kThinPatience);
-  search();
-  wait_interruptibly(
-      reactor_, [&] { return gateway_ || search_->all_refused(); }, deadline, config.interrupted);
-  if (gateway_) return;
+  constexpr Duration kRestAfterHangUp = 10ms;
+  while (!job_ended_) {
+    search();
+    wait_interruptibly(
+        reactor_, [&] { return has_search_ended(); }, deadline, config.interrupted);
+    if (gateway_) return;
+    if (search_ || reactor_.now() >= deadline) break;
+    wait_interruptibly(
+        reactor_, [] { return false; }, reactor_.now() + kRestAfterHangUp, config.interrupted);
+  }
+  if (job_ended_) throw StartError(fmt::format("the job in {:?} has finished", config.dir));
   if (pinned_) {
     throw StartError(fmt::format("rank {} of the job in {:?} does not answer; choose another rank",
                                  config.through->value, config.dir));
@@ -150,7 +169,7 @@ void Guest::find_first_gateway(const GuestConfig& config, Time deadline) {
   throw StartError(
       fmt::format("cannot reach the job in {:?}: {}; check that it runs, on nodes that "
                   "this host can reach",
-                  config.dir, search_->describe_silence()));
+                  config.dir, search_ ? search_->describe_silence() : "its ranks hang up"));
 }
 
 void Guest::narrow_to(Rank rank, const GuestConfig& config) {

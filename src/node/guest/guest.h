@@ -83,7 +83,8 @@ class Guest final : public Machine {
     explicit Thin(const ThinBeat& first) : beat(first) {}
 
     ThinBeat beat;
-    bool beats = false;  // From its Op::kJoin on.
+    std::function<void()> on_restoring;  // As in ThinPlace.
+    bool beats = false;                  // From its Op::kJoin on.
     std::optional<CallId> join;
     std::vector<CallId> endings;  // Closes and leaves.
     Time beat_at;
@@ -99,8 +100,10 @@ class Guest final : public Machine {
   };
 
   void await_job(const GuestConfig& config, Time deadline);
+  void find_home_gateway(const GuestConfig& config, Time deadline);
   void move_home(const GuestConfig& config);
   void find_first_gateway(const GuestConfig& config, Time deadline);
+  [[nodiscard]] bool has_search_ended() const;
   void narrow_to(Rank rank, const GuestConfig& config);
   void search();
   void review_search();

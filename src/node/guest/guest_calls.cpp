@@ -8,6 +8,7 @@ namespace {
 
 // Waits last, so no flow control bounds them, and they must not crowd out the gateway's own calls.
 constexpr size_t kMaxWaits = 16384;
+constexpr size_t kMaxWaitsOfRank = size_t{1} << 17;
 // A short wait's "not yet" has to be back before the guest gives up.
 constexpr Duration kLongestGuestWait = kGuestDeadline - kPromisedBound / 20;
 constexpr Duration kWaitForGateway = 50ms;
@@ -39,7 +40,8 @@ void Guest::submit(CallId id, Call&& call, Duration waited) {
   Time deadline = after(began, own_timeout(call)) + kGuestDeadline;
   if (is_patient(call.retry_for)) deadline -= kCallDeadline;
   if (call.op == Op::kWait) {
-    if (waits_ >= kMaxWaits) return calls.complete(id, {Status::kUnavailable});
+    if (waits_ >= (thin_ ? kMaxWaitsOfRank : kMaxWaits))
+      return calls.complete(id, {Status::kUnavailable});
     ++waits_;
     if (is_long_wait(call)) {
       deadline = after(began, call.timeout);

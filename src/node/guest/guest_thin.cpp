@@ -165,6 +165,7 @@ void Guest::on_thin_answer(ThinAnswer&& answer) {
   }
   if (answer.should_move) is_asked_to_move_ = true;
   if (answer.has_left) end_thin_calls();
+  if (thin.join && thin.end.saving.is_restoring && thin.on_restoring) thin.on_restoring();
   if (!thin.join || answer.verdict == kNotYet) return;
 
   const CallId join = *std::exchange(thin.join, {});

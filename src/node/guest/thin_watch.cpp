@@ -23,14 +23,15 @@ bool is_later_than(const ThinState& state, const ThinBeat& beat) {
 
 }  // namespace
 
-// Only the host that a rank is dealt to can know that it has never run. Any later process needs a
-// view, and gets one only once its predecessor is down.
+// Only the host that a rank is dealt to can admit its first process. Any other gets a new
+// incarnation, once its predecessor is down or is known never to have opened.
 std::optional<Incarnation> ThinWatch::incarnation_for(const View& view,
                                                       const ThinBeat& beat) const {
   const ThinState state = present_state(view, beat.rank);
   if (state.nonce == beat.nonce) return state.member.incarnation;
   if (view.restoring() || !view.is_up(self_)) return std::nullopt;
-  if (state.is_down()) return state.member.incarnation.next();
+  if (state.is_down() || (!view.is_up(state.host) && !has_opened(view, beat.rank)))
+    return state.member.incarnation.next();
   const auto known = processes_.find(beat.rank);
   const bool is_first = state.since == Epoch{} && state.host == self_ &&
                         (known == processes_.end() || known->second.beat.nonce == beat.nonce);
@@ -49,7 +50,9 @@ ThinAnswer ThinWatch::on_beat(const View& view, const ThinBeat& beat, Time now) 
   if (!named.incarnation) named.incarnation = incarnation_for(view, beat);
   if (named.incarnation && (is_process_of(state, named) || is_later_than(state, named))) {
     note(named, now);
-    if (beat.incarnation || is_process_of(state, named)) answer.verdict = kAdmitted;
+    // Only once a view has it, or a rank that died with its host would pass for one yet to open.
+    if (beat.incarnation || (is_process_of(state, named) && has_opened(view, beat.rank)))
+      answer.verdict = kAdmitted;
     answer.incarnation = *named.incarnation;
     answer.has_left = is_process_of(state, named) && state.has_left;
     answer.is_same_host = processes_.at(beat.rank).is_same_host;
@@ -141,8 +144,8 @@ std::vector<Rank> ThinWatch::unclaimed(const View& view) const {
 }
 
 // Nothing if the view is about another process, or a later gateway has claimed this one.
-std::optional<ThinState> ThinWatch::judge(const ThinState& state, Process& process,
-                                          Time now) const {
+std::optional<ThinState> ThinWatch::judge(const ThinState& state, bool is_known_to_be_open,
+                                          Process& process, Time now) const {
   const ThinBeat& beat = process.beat;
   const bool is_current = is_process_of(state, beat);
   const bool is_heard = process.is_connected && now - process.heard_at < kThinSilence;
@@ -168,11 +171,11 @@ std::optional<ThinState> ThinWatch::judge(const ThinState& state, Process& proce
     next.standing =
         has_lasted(process.heard_at, kThinSilence, now) ? Standing::kSilent : state.standing;
   }
-  // A healthy first start must get no entry.
+  // A healthy first start must get no entry. Its one report becomes a bit.
   const auto news_of = [](const ThinState& each) {
     return std::tie(each.member, each.host, each.standing, each.finished, each.has_left);
   };
-  return news_of(next) == news_of(state) ? state : next;
+  return is_known_to_be_open && news_of(next) == news_of(state) ? state : next;
 }
 
 std::vector<ThinState> ThinWatch::review(const View& view, Time now) {
@@ -190,7 +193,7 @@ std::vector<ThinState> ThinWatch::review(const View& view, Time now) {
   std::vector<Rank> judged;
   for (auto& [rank, process] : processes_) {
     const ThinState state = reported_state(view, rank);
-    const std::optional<ThinState> next = judge(state, process, now);
+    const std::optional<ThinState> next = judge(state, has_opened(view, rank), process, now);
     if (next) judged.push_back(rank);
     if (next && *next != state) reports.push_back(*next);
   }
@@ -204,8 +207,7 @@ std::vector<ThinState> ThinWatch::review(const View& view, Time now) {
     const bool goes_on = known != earlier.end() && known->second.first == began_in;
     const Time since = goes_on ? known->second.second : now;
     missed_[rank] = {began_in, since};
-    const bool has_yet_to_open = state.since == Epoch{} && state.host == self_;
-    if (!has_lasted(since, has_yet_to_open ? time_to_open_ : kThinSilence, now)) continue;
+    if (!has_lasted(since, has_opened(view, rank) ? kThinSilence : time_to_open_, now)) continue;
     state.standing = Standing::kSilent;
     reports.push_back(state);
   }

@@ -51,7 +51,8 @@ class ThinWatch {
   void note(const ThinBeat& beat, Time now);
   void advise(const View& view, const ThinBeat& beat, ThinAnswer& answer) const;
   [[nodiscard]] std::vector<Rank> unclaimed(const View& view) const;
-  std::optional<ThinState> judge(const ThinState& state, Process& process, Time now) const;
+  std::optional<ThinState> judge(const ThinState& state, bool is_known_to_be_open, Process& process,
+                                 Time now) const;
   [[nodiscard]] bool has_lasted(Time since, Duration span, Time now) const {
     return now - std::max(since, listening_since_) >= span;
   }

@@ -13,6 +13,7 @@
 #include "node/guest/gateway.h"
 #include "node/guest/home_rank.h"
 #include "node/guest/kept_results.h"
+#include "node/guest/thin_places.h"
 #include "node/guest/thin_watch.h"
 #include "node/rank/end_notices.h"
 #include "node/rank/node_boards.h"
@@ -85,7 +86,8 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     layout_ = view->shared_layout();
     thread_name = name_of_rank_thread(launch());
     Settings settings = config_.settings;
-    const size_t ceiling = LinkPolicy::ceiling_for(socket_allowance());
+    const size_t thin_places = places_for_thin_ranks(view->numbering(), self().rank);
+    const size_t ceiling = LinkPolicy::ceiling_for(socket_allowance() - thin_places);
     settings.link_budget = std::min<size_t>(settings.link_budget, ceiling * 2 / 3);
     settings.spare_links =
         std::min<size_t>(settings.spare_links, ceiling * 7 / 8 - settings.link_budget);
@@ -97,7 +99,7 @@ class RankMachine final : public Machine, private Host, private Links::Receiver 
     links_.emplace(
         reactor(), net_.identity,
         WalkRoutes::most_links(*layout_, config_.settings.link_budget, settings.spare_links),
-        static_cast<Links::Receiver&>(*this));
+        static_cast<Links::Receiver&>(*this), thin_places);
     boards_.emplace(reactor(), net_.identity, *view, settings.memory_budget);
     peer_.emplace(self(), std::move(view), settings, static_cast<Host&>(*this), reactor().tick(),
                   random_number());

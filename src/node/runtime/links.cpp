@@ -15,10 +15,12 @@ void Links::step(Event event) {
   }
 }
 
-Links::Links(Reactor& reactor, const Identity& identity, size_t budget, Receiver& receiver)
+Links::Links(Reactor& reactor, const Identity& identity, size_t budget, Receiver& receiver,
+             size_t kept_sockets)
     : reactor_(reactor),
       identity_(identity),
       receiver_(receiver),
+      kept_sockets_(kept_sockets),
       policy_(identity.self, budget, *this,
               [this](Member peer, LinkLoss loss) { receiver_.link_lost(peer, loss); }),
       timer_(reactor, [this] { step([&] { policy_.run_timers(); }); }) {

@@ -19,7 +19,9 @@ class Links : Transport {
     virtual void link_lost(Member peer, LinkLoss loss) = 0;
   };
 
-  Links(Reactor& reactor, const Identity& identity, size_t budget, Receiver& receiver);
+  // It leaves `kept_sockets` of the process's to others.
+  Links(Reactor& reactor, const Identity& identity, size_t budget, Receiver& receiver,
+        size_t kept_sockets = 0);
   ~Links() override { reactor_.on_out_of_descriptors = nullptr; }
 
   // Takes a connection that a peer has dialed.
@@ -41,7 +43,9 @@ class Links : Transport {
  private:
   StreamPtr dial(LinkId link, const Address& address) override;
   [[nodiscard]] size_t sockets_open() const override { return reactor_.socket_count(); }
-  [[nodiscard]] size_t sockets_allowed() const override { return socket_allowance(); }
+  [[nodiscard]] size_t sockets_allowed() const override {
+    return socket_allowance() - std::min(kept_sockets_, socket_allowance() / 2);
+  }
   [[nodiscard]] bool is_short_of_memory() const override { return reserve::is_critical(); }
 
   void attend(LinkId link, Connection& connection);
@@ -51,6 +55,7 @@ class Links : Transport {
   Reactor& reactor_;
   const Identity& identity_;
   Receiver& receiver_;
+  size_t kept_sockets_;
   LinkPolicy policy_;
   Time timer_at_;
   Timer timer_;

@@ -24,8 +24,10 @@ bool can_be_cancelled(const Call& call) {
 }
 
 // Calls with retry_for do not expire together, and their callers' room bounds them.
-size_t most_pending(const Call& call) {
-  return call.op != Op::kWait && is_patient(call.retry_for) ? SIZE_MAX : kMaxPending;
+// A storer also makes the waits of its node's thin ranks, each of which may have as many.
+size_t most_pending(const Call& call, const View& view) {
+  if (call.op == Op::kWait) return kMaxPending * (1 + view.numbering().thin_per_node());
+  return is_patient(call.retry_for) ? SIZE_MAX : kMaxPending;
 }
 
 // How much sooner than its origin a primary gives up on a write, for that to be heard in time. The
@@ -98,7 +100,7 @@ void Origin::submit(CallId id, Call&& call, Time began) {
   if (!names_key(op) && call.target >= context_.layout().size()) {
     return context_.host.complete(id, {Status::kInvalid});
   }
-  if (pending_like(op) >= most_pending(call)) {
+  if (pending_like(op) >= most_pending(call, *context_.view)) {
     return context_.host.complete(id, {Status::kUnavailable});
   }
   if (lacks_memory_for(call)) {

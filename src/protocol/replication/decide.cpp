@@ -73,7 +73,7 @@ void decide(const Request& request, const KeyState& current, Version version, En
         entry.result = {Status::kNotFound};
       } else {
         entry.effect = Effect::kErase;
-        entry.result = {Status::kOk, version};
+        entry.result = {Status::kOk, version, is_length_key(request.key) ? current.count : 0};
       }
       break;
     case Op::kAppend:

@@ -160,9 +160,11 @@ bool Writes::predates_reset(const Request& request) const {
 
 KeyState Writes::state_of(std::string_view key, Op op) const {
   const auto state = [&](Version version, size_t size, const auto& value) -> KeyState {
-    if ((op != Op::kAdd && op != Op::kAppend) || size != kCounterBytes) return {version, size};
+    const bool ends_log = op == Op::kErase && is_length_key(key);
+    if ((op != Op::kAdd && op != Op::kAppend && !ends_log) || size != kCounterBytes)
+      return {version, size};
     const Value counter = value();
-    return {version, size, read_counter(counter), /*guard=*/0, !counter.intact()};
+    return {version, size, read_counter(counter), /*guard=*/0, !ends_log && !counter.intact()};
   };
   if (const auto newest = newest_by_key_.find(key); newest != newest_by_key_.end()) {
     const Entry& entry = replica_.at(newest->second);

@@ -9,11 +9,27 @@ namespace holdfast::core {
 
 namespace {
 
+// Without proof of its exit, a thin rank is dead only because its storers were.
+void note_if_stranded(CrewImage& crew, const View& view, const ThinState& state) {
+  const bool is_with_node = state.standing != reported_state(view, state.member.rank).standing;
+  if (!is_with_node && (state.standing != Standing::kDead || state.has_exited)) return;
+  const uint32_t node = crew.numbering.node_of(state.member.rank);
+  if (crew.strandings.empty() || crew.strandings.back().node != node)
+    crew.strandings.push_back({node});
+  Stranding& stranding = crew.strandings.back();
+  stranding.since =
+      std::max(stranding.since, is_with_node ? view.state(state.host.rank).since : state.since);
+  stranding.is_silent |= state.standing == Standing::kSilent;
+}
+
 void add_thin_ranks(CrewImage& crew, const View& view) {
   crew.numbering = view.numbering();
-  crew.thin_ends = view.thin_ends();
+  for (const ThinEnds& ends : view.thin_ends()) {
+    if (ends.finished != 0) crew.thin_ends.push_back({ends.group, ends.finished, ends.left});
+  }
   for (const ThinState& state : thin_exceptions(view)) {
     const Member who = state.member;
+    note_if_stranded(crew, view, state);
     if (state.is_down()) crew.down.push_back(who.rank);
     if (state.standing == Standing::kDead && !state.finished) crew.dead.push_back(who.rank);
     if (state.has_exited) crew.gone.push_back(who.rank);

@@ -19,6 +19,14 @@ struct Stretch {
   HOLDFAST_FIELDS(first, node, domain)
 };
 
+// All storers of a node are down, and with them the thin ranks that have not moved to another.
+struct Stranding {
+  uint32_t node = 0;  // As Numbering counts them.
+  Epoch since;
+  bool is_silent = false;  // They may only be paused.
+  HOLDFAST_FIELDS(node, since, is_silent)
+};
+
 struct CrewImage {
   Epoch epoch;
   Resets resets;
@@ -36,9 +44,10 @@ struct CrewImage {
   std::vector<Member> silent;
   std::vector<Member> leaving;
   Numbering numbering;
-  std::vector<ThinEnds> thin_ends;  // The lists may lack these. Only for first incarnations.
+  std::vector<ThinEnds> thin_ends;    // The lists may lack these. Only for first incarnations.
+  std::vector<Stranding> strandings;  // Sorted.
   HOLDFAST_FIELDS(epoch, resets, reset_ranges, size, copies, domains, ended_well, down, dead, gone,
-                  finished, restarted, silent, leaving, numbering, thin_ends)
+                  finished, restarted, silent, leaving, numbering, thin_ends, strandings)
 };
 
 // With the thin ranks that have left, in no order.

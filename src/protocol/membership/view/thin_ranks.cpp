@@ -46,6 +46,10 @@ ThinState present_state(const View& view, Rank thin) {
   return state;
 }
 
+bool has_opened(const View& view, Rank thin) {
+  return ends_of(view.thin_ends(), thin).opened != 0 || reported_state(view, thin).nonce != 0;
+}
+
 std::vector<ThinState> thin_exceptions(const View& view) {
   const Numbering& numbering = view.numbering();
   if (!numbering.has_thin_ranks()) return {};
@@ -76,7 +80,7 @@ bool is_stale(const ThinState& report, const View& view) {
 }
 
 bool is_stale(const ThinEnds& report, const View& view) {
-  for (uint64_t rest = report.finished | report.left; rest != 0; rest &= rest - 1) {
+  for (uint64_t rest = report.finished | report.left | report.opened; rest != 0; rest &= rest - 1) {
     const Rank rank{report.group * ThinEnds::kRanks + std::countr_zero(rest)};
     if (!view.numbering().is_thin(rank)) return true;
   }
@@ -88,10 +92,10 @@ std::vector<ThinEnds> take_plain_ends(std::vector<ThinState>& reports, const Vie
   std::erase_if(reports, [&](const ThinState& report) {
     const ThinState state = reported_state(view, rank_of(report));
     const bool is_plain =
-        report.finished && report.member == state.member &&
-        state.member.incarnation == Incarnation{} &&
+        (report.finished || (report.nonce != 0 && !report.is_down())) &&
+        report.member == state.member && state.member.incarnation == Incarnation{} &&
         (report.has_left || (report.host == state.host && report.standing == state.standing));
-    if (is_plain) ends.push_back(ThinEnds::of(rank_of(report), report.has_left));
+    if (is_plain) ends.push_back(ThinEnds::of(rank_of(report), report.finished, report.has_left));
     return is_plain;
   });
   return ends;

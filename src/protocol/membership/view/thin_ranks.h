@@ -10,6 +10,8 @@ namespace holdfast::core {
 
 // A thin rank that outlives its storers reaches another node by then.
 inline constexpr Duration kTimeToClaimStrays = std::chrono::seconds(3);
+// And one whose storers are paused, as it waits for them first.
+inline constexpr Duration kTimeToLeaveSilentNode = std::chrono::seconds(10);
 
 // Its guests' writes carry this, so that ranges refuse those of a process that has been replaced.
 constexpr GuestLife life_of_thin(Member thin) {
@@ -21,13 +23,15 @@ constexpr GuestLife life_of_thin(Member thin) {
 ThinState reported_state(const View& view, Rank thin);
 // That, but a rank has gone down with its node if neither its host nor a storer there is up.
 ThinState present_state(const View& view, Rank thin);
+// Whether any process of it has reached a storer.
+bool has_opened(const View& view, Rank thin);
 // The present states, sorted, of all that may differ from a healthy first process, at work or
 // ended.
 std::vector<ThinState> thin_exceptions(const View& view);
 
 bool is_stale(const ThinState& report, const View& view);
 bool is_stale(const ThinEnds& report, const View& view);
-// Removes the reports that say no more than that a first process has ended, and gives them as bits.
+// Removes the reports that say only that a first process has opened or ended, and gives their bits.
 std::vector<ThinEnds> take_plain_ends(std::vector<ThinState>& reports, const View& view);
 // A report that the rank is dead, unless the view has heard of it. Only a launcher knows that of a
 // process which never opened the store.
