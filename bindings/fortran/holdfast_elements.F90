@@ -8,7 +8,7 @@ module holdfast_elements
   use holdfast_handles
   implicit none
   private
-  public :: holdfast_strings, check_scalar, check_array, key_in, join
+  public :: holdfast_strings, check_scalar, check_array, is_given, key_in, join
 
   type, public :: holdfast_string
     character(:), allocatable, private :: bytes
@@ -77,6 +77,13 @@ contains
       outcome = holdfast_result(HOLDFAST_INVALID_ARGUMENT, .false., of_derived_type)
     end if
   end subroutine
+
+  ! A program may pass on an absent optional argument where none is allowed. The test must be in
+  ! another file than that procedure, whose compiler takes the argument to be present.
+  logical function is_given(object)
+    type(*), intent(in), optional :: object(..)
+    is_given = present(object)
+  end function
 
   type(raw_bytes) function key_in(string)
     type(holdfast_string), intent(in), target :: string

@@ -82,7 +82,12 @@
     type(holdfast_string), intent(in), target :: keys(:)
     ELEMENT, intent(inout), target :: into(..)
     type(holdfast_result), allocatable :: outcomes(:)
-    call get_many(store, keys, into, DECLARED(into), outcomes)
+    if (is_given(into)) then
+      call get_many(store, keys, into, DECLARED(into), outcomes)
+    else
+      allocate (outcomes(size(keys)), source=holdfast_result(HOLDFAST_INVALID_ARGUMENT, .false., &
+        "`into` is absent or not allocated; allocate it, or call get_many without it"))
+    end if
   end function
 
   function TYPED(put_many)(store, keys, values) result(outcomes)

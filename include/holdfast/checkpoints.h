@@ -62,7 +62,8 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_resume(holdfast_checkpoints* c
  *
  * Among all ranks or a group, the lowest `at_most` counts, and some may use the plain form. One
  * rank's call discards at once, while the others may still be reading those steps. A rank
- * that was down while the others met gets CONFLICT if they have saved a step above it since.
+ * that was down while the others met gets CONFLICT if they have saved a step above it since, until
+ * it has resumed with them.
  *
  * The processes of a member or of a numbered life do not wait for each other, so all must give the
  * same `at_most`. The first to call begins the life. A later call discards nothing, and is
@@ -92,8 +93,9 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_resume_at_most(holdfast_checkp
  * can still fill the store. A model of one part need not resume: a handle's first put then replaces
  * the last writer, or gets CONFLICT if another has begun since it asked for the latest step.
  *
- * A step below the one that the life began from, or below the `keep` highest whole ones, is
- * INVALID_ARGUMENT and discards nothing. To go back, resume with `at_most`.
+ * A put that would begin a save below the highest whole step is INVALID_ARGUMENT, and discards
+ * nothing. To go back, resume with `at_most`. A handle that has replaced another writer by a put
+ * may still save below what that one added since the handle's `latest`, if the step would be kept.
  *
  * After an error, a put of the same bytes is the repeat, unless that step is whole and the handle
  * has since put this part of another step, or the same thread has begun to save this step again.

@@ -57,6 +57,22 @@ TEST_P(LateWrite, ChangesNoPartOfACheckpoint) {
   EXPECT_THAT(model.lives_in(1), testing::ElementsAre(8, 8));
 }
 
+TEST_F(LargeArray, AWriteIsStoppedHoweverManyHaveEndedUnknownSince) {
+  writer_.before_call = [](const Call& call) {
+    return call.op == Op::kPut ? Fault::kUnknownAndNotDone : Fault::kNone;
+  };
+  status_of([&] { writer_.run({Op::kPut, "key", Value::copy_of("old")}); });
+  writer_.before_call = [](const Call& call) {
+    return call.op == Op::kErase ? Fault::kUnknownButDone : Fault::kNone;
+  };
+  for (size_t write = 0; write <= UnsettledWrites::kMostKept; ++write) {
+    status_of([&] { writer_.run({Op::kErase, std::to_string(write)}); });
+  }
+  writer_.run({Op::kPut, "key", Value::copy_of("new")});
+  writer_.deliver_late_writes();
+  EXPECT_EQ(other_.get("key").value.bytes(), "new");
+}
+
 INSTANTIATE_TEST_SUITE_P(Tickets, LateWrite, testing::Bool(),
                          [](const auto& each) { return each.param ? "Forgotten" : "Kept"; });
 

@@ -28,6 +28,20 @@ TEST_F(OneRank, ARepeatedParcelInTheTailDoesNotHideItsFirstKey) {
   EXPECT_EQ(replica.tail().back().result.version, item.version);
 }
 
+TEST_F(OneRank, ARangeRefusesWritesBeforeItsVersionsReachTheNextGenerations) {
+  for (const int quarters : {2, 3}) {
+    Replica worn;
+    worn.restart_after(static_cast<Sequence>(quarters) << (kSequenceBits - 2));
+    Pipeline pipeline(services, worn, kTerm);
+    Writes writes(services, worn, pipeline, kTerm.generation);
+    Request put{.path = {kOther, 2}, .op = Op::kPut, .key = "key"};
+    ASSERT_TRUE(writes.order(put, /*room_is_fresh=*/true));
+    const WriteResult& result = worn.tail().back().result;
+    EXPECT_EQ(result.status, quarters == 2 ? Status::kOk : Status::kFull);
+    EXPECT_EQ(result.number, quarters == 2 ? 0 : kOutOfVersions);
+  }
+}
+
 // The last primary acknowledged the parcel, and died before it said so to its followers.
 TEST_F(OneRank, AnInheritedParcelCountsBeforeItCommitsAndOnlyThen) {
   const std::vector<Item> parcel{{"a", 7, Value::copy_of("saved")},

@@ -215,6 +215,12 @@ holdfast_result translate(const Shape& shape, Outcome&& outcome, bool knows_lost
     result.number = 0;
     result.message = message_of_limit(outcome.value.bytes());
   }
+  if (outcome.status == Status::kFull && outcome.number == kOutOfVersions) {
+    result.number = 0;
+    result.message =
+        "this key's range has used up its versions, after 800 billion writes; save a snapshot, "
+        "and restore it in a new job";
+  }
   if (outcome.status == Status::kInvalid) {
     result.message =
         shape.op == HOLDFAST_SETTLE

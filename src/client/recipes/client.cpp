@@ -128,6 +128,20 @@ Outcome Client::run_bare(Call call) {
   return std::move(arrived.front().second);
 }
 
+std::optional<Outcome> Client::settle(UnsettledWrites::Entry write) {
+  const auto [key_hash, ticket] = write;
+  const Outcome settled = run_bare({.op = Op::kSettle, .argument = ticket});
+  const Status status = settled.status;
+  if (status == Status::kClosed) return Outcome{status};
+  // The new call has not begun, so its own outcome is certain.
+  if (status == Status::kUnknown || status == Status::kUnavailable) {
+    return Outcome{Status::kUnavailable};
+  }
+  if (status == Status::kInvalid && settled.number != kTakenByReset) unsettled_.note_forgotten();
+  unsettled_.remove(key_hash, ticket);
+  return std::nullopt;
+}
+
 std::optional<Outcome> Client::settle_writes_to(const std::string& key) {
   const size_t key_hash = UnsettledWrites::hash_of(key);
   const std::vector<uint64_t> tickets = unsettled_.tickets_of(key_hash);
@@ -135,15 +149,7 @@ std::optional<Outcome> Client::settle_writes_to(const std::string& key) {
   // A settle waits for a lost range to be reset, where a get says at once that it is lost.
   if (Outcome got = run_bare({Op::kGet, key}); !is_answer(got.status)) return got;
   for (const uint64_t ticket : tickets) {
-    const Outcome settled = run_bare({.op = Op::kSettle, .argument = ticket});
-    const Status status = settled.status;
-    if (status == Status::kClosed) return Outcome{status};
-    // The new call has not begun, so its own outcome is certain.
-    if (status == Status::kUnknown || status == Status::kUnavailable) {
-      return Outcome{Status::kUnavailable};
-    }
-    if (status == Status::kInvalid && settled.number != kTakenByReset) unsettled_.note_forgotten();
-    unsettled_.remove(key_hash, ticket);
+    if (std::optional<Outcome> failure = settle({key_hash, ticket})) return failure;
   }
   return std::nullopt;
 }
@@ -154,6 +160,9 @@ std::optional<Outcome> Client::make_calls(Make make, size_t end, std::vector<siz
   while (key_hashes.size() < end && (calls.empty() || !calls.back().value.large())) {
     Call call = make(key_hashes.size());
     if (std::optional<Outcome> failure = settle_writes_to(call.key)) return failure;
+    if (const auto old = is_write(call.op) ? unsettled_.next_if_full() : std::nullopt) {
+      if (std::optional<Outcome> failure = settle(*old)) return failure;
+    }
     key_hashes.push_back(UnsettledWrites::hash_of(call.key));
     calls.push_back(std::move(call));
   }

@@ -164,7 +164,8 @@ class Client {
   Outcome run_bare(Call call);
   void note_outcomes(const Flight::Arrivals& arrived, const std::vector<size_t>& key_hashes,
                      WriteFate* fate);
-  // Returns the failure that keeps a call on `key` from starting, if any.
+  // These return the failure that keeps a new call from starting, if any.
+  std::optional<Outcome> settle(UnsettledWrites::Entry write);
   std::optional<Outcome> settle_writes_to(const std::string& key);
   // Makes the next calls before index `end`, and notes their keys. Stops at such a failure.
   std::optional<Outcome> make_calls(Make make, size_t end, std::vector<size_t>& key_hashes,

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string_view>
 #include <vector>
@@ -13,20 +13,28 @@ namespace holdfast::core {
 // write early. Thread-safe.
 class UnsettledWrites {
  public:
+  static constexpr size_t kMostKept = size_t{1} << 18;
+  using Entry = std::pair<size_t, uint64_t>;  // A key's hash, and a ticket.
+
   static size_t hash_of(std::string_view key) { return std::hash<std::string_view>()(key); }
 
   void add(size_t key_hash, uint64_t ticket) {
     const std::scoped_lock lock(mutex_);
-    by_key_.insert(by_age_.emplace_back(key_hash, ticket));
-    if (by_age_.size() <= kMostKept) return;
-    forgotten_ += by_key_.erase(by_age_.front());
-    by_age_.pop_front();
+    by_key_.insert({key_hash, ticket});
+  }
+
+  // One to settle before the next write, if there is no room for that write's ticket. They take
+  // turns, as some may be in a range that is down.
+  std::optional<Entry> next_if_full() {
+    const std::scoped_lock lock(mutex_);
+    if (by_key_.size() < kMostKept) return std::nullopt;
+    const auto next = by_key_.upper_bound(last_given_);
+    return last_given_ = next != by_key_.end() ? *next : *by_key_.begin();
   }
 
   void remove(size_t key_hash, uint64_t ticket) {
     const std::scoped_lock lock(mutex_);
     by_key_.erase({key_hash, ticket});
-    if (by_key_.empty()) by_age_.clear();
   }
 
   std::vector<uint64_t> tickets_of(size_t key_hash) {
@@ -44,13 +52,10 @@ class UnsettledWrites {
   [[nodiscard]] uint64_t forgotten() const { return forgotten_; }
 
  private:
-  static constexpr size_t kMostKept = size_t{1} << 18;  // An older ticket can no longer be settled.
-  using Entry = std::pair<size_t, uint64_t>;
-
   std::atomic<uint64_t> forgotten_ = 0;
   std::mutex mutex_;
   std::set<Entry> by_key_;
-  std::deque<Entry> by_age_;
+  Entry last_given_;
 };
 
 }  // namespace holdfast::core

@@ -155,6 +155,7 @@ class Guest final : public Machine {
   }
   static bool is_long_wait(const Call& call);
   GuestLine& line(bool is_large) { return is_large ? large_ : small_; }
+  void settle_old_tickets();
   void serve(GuestLine& served);
   [[nodiscard]] bool is_late(const Pending& pending, const GuestLine& served) const;
   bool dispatch(CallId id, GuestLine& served);

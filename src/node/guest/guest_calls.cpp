@@ -36,6 +36,10 @@ bool Guest::is_long_wait(const Call& call) {
 void Guest::submit(CallId id, Call&& call, Duration waited) {
   if (thin_ && (call.op == Op::kJoin || call.op >= Op::kClose)) return submit_as_thin(id, call.op);
   if (job_ended_) return calls.complete(id, {Status::kClosed});
+  if (is_write(call.op) && call.op != Op::kSettle) {
+    settle_old_tickets();
+    if (!writes_.has_room_for_doubt()) return calls.complete(id, {Status::kUnavailable});
+  }
   const Time began = reactor_.now() - waited;
   Time deadline = after(began, own_timeout(call)) + kGuestDeadline;
   if (is_patient(call.retry_for)) deadline -= kCallDeadline;
@@ -63,6 +67,18 @@ void Guest::submit(CallId id, Call&& call, Duration waited) {
     line(is_large).push(id, is_alone);
   } else if (!search_) {
     search();
+  }
+}
+
+void Guest::settle_old_tickets() {
+  for (const uint64_t ticket : writes_.take_old_tickets()) {
+    const auto done = [this, ticket](size_t, Outcome&& outcome) {
+      writes_.give_back_old_ticket(
+          ticket, outcome.status != Status::kUnknown && outcome.status != Status::kUnavailable);
+    };
+    const PendingCalls::Group own{.done = done, .is_machines = true};
+    submit(calls.add(Op::kSettle, std::make_shared<PendingCalls::Group>(own)),
+           {.op = Op::kSettle, .argument = ticket}, {});
   }
 }
 

@@ -6,6 +6,7 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxDoubts = size_t{1} << 18;
+constexpr size_t kOldTicketsAtOnce = 256;
 
 }  // namespace
 
@@ -45,7 +46,6 @@ std::optional<GuestHeard> GuestWrites::release(const WriteId& id) {
 
 uint64_t GuestWrites::doubt(const Authorship& author, std::string key) {
   if (open_.contains(author.id)) drop_grant();
-  if (doubts_.size() >= kMaxDoubts) doubts_.erase(doubts_.begin());
   doubts_[++last_ticket_] = {author, std::move(key)};
   return last_ticket_;
 }
@@ -55,5 +55,24 @@ std::optional<Call> GuestWrites::settlement(uint64_t ticket) const {
   if (found == doubts_.end()) return std::nullopt;
   return settle_call(found->second.author, found->second.key);
 }
+
+std::vector<uint64_t> GuestWrites::take_old_tickets() {
+  if (doubts_.size() <= kMaxDoubts || old_tickets_out_ > 0) return {};
+  const auto kept = doubts_.upper_bound(last_ticket_ - kMaxDoubts);
+  auto next = doubts_.lower_bound(next_old_ticket_);
+  if (next == kept) next = doubts_.begin();
+  std::vector<uint64_t> tickets;
+  for (; next != kept && tickets.size() < kOldTicketsAtOnce; ++next) tickets.push_back(next->first);
+  next_old_ticket_ = tickets.back() + 1;
+  old_tickets_out_ = tickets.size();
+  return tickets;
+}
+
+void GuestWrites::give_back_old_ticket(uint64_t ticket, bool is_settled) {
+  --old_tickets_out_;
+  if (is_settled) doubts_.erase(ticket);
+}
+
+bool GuestWrites::has_room_for_doubt() const { return doubts_.size() < 2 * kMaxDoubts; }
 
 }  // namespace holdfast::core

@@ -28,6 +28,12 @@ class GuestWrites {
   // The call that settles a ticket, unless that is another process's or long forgotten.
   [[nodiscard]] std::optional<Call> settlement(uint64_t ticket) const;
 
+  // A ticket is forgotten only once it is settled, or its write could land after any later one.
+  // This gives a few of those that are too old to be kept, in turn, unless some are still out.
+  std::vector<uint64_t> take_old_tickets();
+  void give_back_old_ticket(uint64_t ticket, bool is_settled);
+  [[nodiscard]] bool has_room_for_doubt() const;
+
  private:
   struct Doubt {
     Authorship author;
@@ -39,6 +45,8 @@ class GuestWrites {
   absl::btree_set<WriteId> open_;  // Of the current grant.
   bool has_had_many_ = false;      // Since it was last empty.
   absl::btree_map<uint64_t, Doubt> doubts_;
+  uint64_t next_old_ticket_ = 0;
+  size_t old_tickets_out_ = 0;
   uint64_t last_ticket_ = random_number() >> 2;  // Apart from those of other processes.
 };
 

@@ -11,7 +11,10 @@ constexpr size_t kMaxTickets = size_t{1} << 18;
 Tickets::Tickets(const Context& context, uint64_t seed) : context_(context), salt_(seed >> 2) {}
 
 uint64_t Tickets::issue(uint64_t number) {
-  if (outcomes_.size() >= kMaxTickets) outcomes_.erase(outcomes_.begin());
+  if (outcomes_.size() >= kMaxTickets) {
+    if (!outcomes_.begin()->second) overdue_.insert(outcomes_.begin()->first);
+    outcomes_.erase(outcomes_.begin());
+  }
   outcomes_[salt_ + number];
   return salt_ + number;
 }
@@ -20,6 +23,7 @@ void Tickets::resolve(uint64_t number, const Outcome& outcome) {
   const uint64_t ticket = salt_ + number;
   context_.count(outcome.status == Status::kCancelled ? "settled_as_never" : "settled_as_done");
   if (const auto found = outcomes_.find(ticket); found != outcomes_.end()) found->second = outcome;
+  overdue_.erase(ticket);
   const auto is_answered = [&](const Asker& asker) {
     if (asker.ticket == ticket) context_.host.complete(asker.id, Outcome(outcome));
     return asker.ticket == ticket;
@@ -30,10 +34,11 @@ void Tickets::resolve(uint64_t number, const Outcome& outcome) {
 
 void Tickets::settle(CallId id, uint64_t ticket, Time deadline, bool is_patient) {
   const auto found = outcomes_.find(ticket);
-  if (found == outcomes_.end()) {
+  const bool is_kept = found != outcomes_.end();
+  if (!is_kept && !overdue_.contains(ticket)) {
     context_.host.complete(id, {.status = Status::kInvalid, .ticket = ticket});
-  } else if (const std::optional<Outcome>& outcome = found->second) {
-    context_.host.complete(id, Outcome(*outcome));
+  } else if (std::optional<Outcome> outcome = is_kept ? found->second : std::nullopt) {
+    context_.host.complete(id, std::move(*outcome));
   } else if (context_.closed()) {
     context_.host.complete(id, {Status::kClosed});  // No range answers this process any more.
   } else {

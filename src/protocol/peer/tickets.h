@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <optional>
 #include <vector>
@@ -18,7 +19,7 @@ class Tickets {
   uint64_t issue(uint64_t number);
   void resolve(uint64_t number, const Outcome& outcome);
   // Op::kSettle. A ticket that is not this process's, or is long forgotten, is kInvalid:
-  // kUnknown would have the caller ask again for ever.
+  // kUnknown would have the caller ask again for ever. None is forgotten before it is settled.
   void settle(CallId id, uint64_t ticket, Time deadline, bool is_patient);
   void give_up(CallId id);     // On that settle, if it is one.
   Time tick(Duration margin);  // As in CallGate.
@@ -35,6 +36,7 @@ class Tickets {
   const Context& context_;
   uint64_t salt_;  // Keeps the tickets of different processes apart, in any job.
   absl::btree_map<uint64_t, std::optional<Outcome>> outcomes_;
+  absl::btree_set<uint64_t> overdue_;  // Older ones, whose writes may still happen.
   // By rising deadline. Those with retry_for are apart, as no margin shortens their time.
   std::vector<Asker> askers_;
   std::vector<Asker> patient_askers_;

@@ -290,6 +290,13 @@ PrefixRoom::Write Writes::for_limits(const Request& request, const Entry& entry)
 }
 
 std::optional<WriteResult> Writes::refusal_for(const Request& request, const Entry& entry) const {
+  // A version would run into the next generation's. This leaves room for any offset of the view,
+  // and for the places that refusals take, as a snapshot's cut needs a version too.
+  constexpr Sequence kLastPlace = (Sequence{3} << (kSequenceBits - 2)) - (Sequence{1} << 34);
+  if (entry.effect != Effect::kNone && !is_rewrite(entry.id) &&
+      pipeline_.term().ballot * kVersionsPerBallot + replica_.last() >= kLastPlace) {
+    return WriteResult{.status = Status::kFull, .number = kOutOfVersions};
+  }
   const std::optional<WriteResult> refusal = refusal_of(services_.context, request, entry);
   return refusal || !prefix_room_ ? refusal : prefix_room_->refusal_of(for_limits(request, entry));
 }

@@ -4,8 +4,6 @@ of them.
 In the control nobody appends meanwhile.
 """
 
-# Expected to fail in some runs: bug 3484.
-
 from job import CONTROL, run
 
 RECORDS = 2000

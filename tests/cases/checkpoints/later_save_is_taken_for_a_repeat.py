@@ -2,9 +2,9 @@
 of the second save was taken for the repeat of a put that had ended in an error long before.
 
 The model's last put of step N ends `Unknown` while the ranks are paused. `latest()` then shows that
-the step is whole, so the model does not repeat it, and saves step N+1. Later it saves step N again,
-with a new part 0 and an unchanged part 1. The same handle has just begun that save with part 0, so
-the put of part 1 is no repeat.
+the step is whole, so the model does not repeat it, and begins step N+1. Before that is whole it
+saves step N again, with a new part 0 and an unchanged part 1. The same handle has just begun that
+save with part 0, so the put of part 1 is no repeat.
 
 Promise: checkpoints.h: "A step that is put again is replaced once it has all its parts again."
 
@@ -53,8 +53,7 @@ def save_again(repeats):
             continue
         if repeats:
             saved.put(step, 1, numpy.zeros(4))
-        for part in 0, 1:
-            saved.put(step + 1, part, numpy.zeros(4))
+        saved.put(step + 1, 1, numpy.zeros(4))
         saved.put(step, 0, numpy.ones(4))
         saved.put(step, 1, numpy.zeros(4))
         seen.append(saved.get(step, 0).tolist())
