@@ -45,7 +45,9 @@ struct ThinAnswer {
   std::vector<Contact> mates;  // Where to turn first.
   bool should_move = false;
   SaveState saving;
-  HOLDFAST_FIELDS(verdict, incarnation, has_left, is_same_host, node, mates, should_move, saving)
+  std::vector<Contact> contacts;  // As for the job's record. Sent once in each view.
+  HOLDFAST_FIELDS(verdict, incarnation, has_left, is_same_host, node, mates, should_move, saving,
+                  contacts)
 };
 
 }  // namespace holdfast::core

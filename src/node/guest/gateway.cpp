@@ -150,6 +150,9 @@ void Gateway::answer_beat(const ClientPtr& guest, const ThinBeat& beat) {
   if (thin_watch_ == nullptr) return;
   ThinAnswer reply = thin_watch_->on_beat(view_(), beat, reactor_.now());
   if (job_ended_()) reply.verdict = ThinAnswer::Verdict::kJobEnded;
+  const Epoch epoch = view_().epoch();
+  if (std::exchange(contacts_in_, epoch) != epoch) contacts_ = launched_().contacts;
+  if (std::exchange(guest->has_contacts_of, epoch) != epoch) reply.contacts = contacts_;
   answer(guest, reply);
 }
 
@@ -277,6 +280,8 @@ void Gateway::review_guests() {
   for (const ClientPtr& guest : std::vector(guests_.begin(), guests_.end())) {
     if (view.has_replaced(guest->life)) stop_writes(*guest);
     if (guest->grant && guest->grant->granted_in < last_reset) renew_grant(guest);
+    // Many storers may be leaving, and this one may go before the next beat.
+    if (guest->beat && view.is_leaving(self_.rank)) answer_beat(guest, *guest->beat);
   }
 }
 

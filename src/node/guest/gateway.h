@@ -88,7 +88,8 @@ class Gateway {
     std::optional<WriteIdGrant> grant;
     std::optional<GuestLife> life;
     std::optional<ThinBeat> beat;  // The last, if it is a thin rank.
-    bool is_probed = false;        // See review_silence.
+    std::optional<Epoch> has_contacts_of;
+    bool is_probed = false;  // See review_silence.
     GuestPresence presence;
     KeptResults results;
     absl::btree_set<uint64_t> parked;  // Writes in `asked` that wait for word that it runs.
@@ -175,6 +176,8 @@ class Gateway {
   ThinWatch* thin_watch_ = nullptr;
   GuestWriteIds write_ids_;
   Epoch guests_reviewed_in_;
+  std::optional<Epoch> contacts_in_;
+  std::vector<Contact> contacts_;  // For thin ranks, which may have no record to read.
   std::deque<uint64_t> vanished_;  // The names of guests whose connections ended, oldest first.
   std::list<ClientPtr> guests_;
   uint64_t last_serial_ = 0;

@@ -92,6 +92,7 @@ class Guest final : public Machine {
     Time leaves_at = kNever;
     Time tries_mates_until = kNever;
     std::vector<Contact> mates;
+    std::vector<Contact> contacts;  // As a gateway last gave them.
     Time reads_record_at;
     Duration late_after = kLateEcho;  // It grows with each false alarm.
     Duration awaiting_for{};          // Between beats, while it awaits a view.

@@ -96,6 +96,10 @@ JobRecord Guest::take_places_to_search() {
   JobRecord places = job_;
   if (thin_) thin_->reads_record_at = reactor_.now() + kRecordInterval;
   if (!beats()) return places;
+  for (const Contact& contact : thin_->contacts) {
+    const auto is_it = [&](const Contact& each) { return each.address == contact.address; };
+    if (std::ranges::none_of(job_.contacts, is_it)) places.contacts.push_back(contact);
+  }
   thin_->tries_mates_until = thin_->mates.empty() ? kNever : reactor_.now() + kTurnOfMates;
   if (!thin_->mates.empty()) places.contacts = std::exchange(thin_->mates, {});
   return places;
@@ -150,6 +154,7 @@ void Guest::on_thin_answer(ThinAnswer&& answer) {
   trust_gateway();
   thin.end.saving = std::move(answer.saving);
   thin.mates = std::move(answer.mates);
+  if (!answer.contacts.empty()) thin.contacts = std::move(answer.contacts);
   // The gateway may yet answer the calls that it has. Only it can say what became of a write.
   if (answer.verdict == kJobEnded) {
     thin.end.cause = ThinEnd::Cause::kClosed;

@@ -21,6 +21,21 @@ bool is_later_than(const ThinState& state, const ThinBeat& beat) {
   return beat.incarnation > state.member.incarnation;
 }
 
+// A few, of different nodes, and others for each thin rank.
+std::vector<Contact> hosts_elsewhere(const View& view, Rank thin) {
+  constexpr size_t kHosts = 4;
+  const Numbering& numbering = view.numbering();
+  std::vector<Contact> hosts;
+  for (uint32_t step = 0; step < numbering.storers() && hosts.size() < kHosts; ++step) {
+    const Rank rank{(thin.value + step) % numbering.storers()};
+    if (view.takes_roles(rank) &&
+        (hosts.empty() || numbering.node_of(hosts.back().rank) != numbering.node_of(rank))) {
+      hosts.push_back(contact_of(view, rank));
+    }
+  }
+  return hosts;
+}
+
 }  // namespace
 
 // Only the host that a rank is dealt to can admit its first process. Any other gets a new
@@ -97,6 +112,8 @@ void ThinWatch::advise(const View& view, const ThinBeat& beat, ThinAnswer& answe
       answer.mates.push_back(contact_of(view, rank));
   }
   // A suspended storer may run and serve, but cannot vouch for its thin ranks.
+  if (answer.mates.empty() && view.state(self_.rank).standing == Standing::kSilent)
+    answer.mates = hosts_elsewhere(view, beat.rank);
   answer.should_move = beat.incarnation && !answer.mates.empty() &&
                        (numbering.node_of(self_.rank) != node || !view.takes_roles(self_.rank));
 }
