@@ -86,6 +86,22 @@ TEST_F(CrashingTask, ItIsSetAsideAfterTwoCrashesAndEveryoneIsTold) {
   EXPECT_THAT(job_.events, ElementsAre(HasSubstr("task 0 of the ledger \"l\" is set aside")));
 }
 
+TEST_F(CrashingTask, AFirstTryWaitsForRepairOnlyAfterDeathsInTwoDomains) {
+  tasks_ = 500;
+  const Members holders = job_.view().range({}).holders;
+  const uint32_t needed = holders[2].rank.value;
+  job_.change_view({.dead = {holders[0]}});
+  EXPECT_EQ(time_to_claim(on(needed)), Duration{});
+  job_.change_view({.dead = {holders[1]}});
+  Ledger& ledger = on(needed);
+  const Duration until_repair_is_stuck = time_to_claim(ledger);
+  EXPECT_GE(until_repair_is_stuck, std::chrono::seconds(60));
+  EXPECT_LT(until_repair_is_stuck, std::chrono::seconds(62));
+  EXPECT_EQ(time_to_claim(ledger), Duration{});
+  repair();
+  EXPECT_EQ(time_to_claim(on(needed)), Duration{});
+}
+
 TEST_F(CrashingTask, OneCallPutsItBackWithItsCrashesForgotten) {
   tasks_ = 500;
   crash_in_first({0, 4});
