@@ -7,15 +7,15 @@ A resume gives the highest whole step. A model that found NaN in step 3 could re
 
 ## Options
 
-Only the last was built. The others were rejected by reasoning, so there are no figures.
+Only the last two were built. The others were rejected by reasoning, so there are no figures.
 
 | Option | Fault |
 |---|---|
 | A put of a lower step discards the higher ones | A typing error, or a late duplicate as in Tidewater, destroys acknowledged steps |
 | A resume gives the step that was saved last | The same late duplicate sends the model back. Threads may also finish steps out of order |
 | A call `discard(step)` | A writer of the old life can make a later step whole just after it, and a kill between it and the resume leaves a half-done state |
-| Refuse every put below the highest whole step | A life may save a kept step again, which `later_save_is_taken_for_a_repeat` relies on |
-| **`at_most` in the resume; a put below the resumed step is refused** | Programs that went back by a put must change |
+| `at_most` in the resume; a put below the resumed step is refused | Built first. A running model that went back by a put got no error, and was later resumed from its bad step |
+| **That, and no put may begin a save below the highest whole step** | Programs that went back by a put, or saved an older step again, must change |
 
 The write that begins a life already drops unfinished saves and fences old writers. It now drops the higher steps too, so a kill leaves all of them or none.
 It needs no more room, so it works in a full store. Whoever comes next erases the keys.
@@ -43,6 +43,9 @@ A release up to 3d83c52e cannot read a record whose present life is of that kind
 discarded what the others had saved since going back. With `keep=2` that could be every step. The first mend set a flag once the rank had joined a life. That missed a rank that is cut off
 between its write and the answer, or while it erases keys. Now the call notes, at its first look, the lives whose steps it may discard, and keeps that for its repeats. A higher step of any other life makes it `Conflict`.
 
+**That this was then done.** The first look may itself come after the pause ([bug 5400](bugs/5400-paused-rank-discards-later-steps.md)). The call now asks the barriers' attendance which lives it has missed.
+A waiting rank also answered from the record as it was before its wait ([bug 5401](bugs/5401-survivors-resume-from-discarded-step.md)).
+
 **That a model of one part, which need not resume, resumes from the step that is newest at its first put.** `CheckpointLives.TwoLivesNeverMix` failed at once: a successor asks `latest`, the old
 writer saves two more steps, and the successor's put was refused though it had followed the manual. It resumes from the step that `latest` gave it.
 
@@ -61,8 +64,7 @@ writer saves two more steps, and the successor's put was refused though it had f
 | One of four running ranks goes back, and the others learn of it by `Conflict` | All got the same step, 11 times of 11 |
 | Values of other types | `True` was taken for step 1 ([bug 3781](bugs/3781-false-as-at-most-discards-all.md)) |
 
-Three things were weighed and left:
+Two things were weighed and left:
 
-- A running model that only puts a lower step is still resumed from the highest. [Bug 3680](bugs/3680-model-resumes-from-its-bad-step.md) says why, and the manual now warns of it.
 - An `at_most` below every kept step discards all. Each of those is a step that the caller has rejected, also if an old writer has pushed the chosen one out since `steps()`.
 - A start that reuses the number of a life that went back passes for a late process of it. Its resume is OK and discards nothing, but its puts of that life's parts are `Conflict`. The header had promised `InvalidArgument`, and is corrected.

@@ -87,16 +87,16 @@ Each cell has the runs, of ten, in which within 40 s data was lost, and in which
 
 | First tries | Time with no bad task | 2% bad | 10% bad | All bad |
 |---|---|---|---|---|
-| **Free** | 5.1 s | 0; 3 | 0; 10 | 10; 10 |
-| Wait for a margin once ranks have died in two domains | 5.1 s | 0; 0 | 0; 2 | 10; 10 |
+| Free | 5.1 s | 0; 3 | 0; 10 | 10; 10 |
+| **Wait for a margin once ranks have died in two domains** | 5.1 s | 0; 0 | 0; 2 | 10; 10 |
 | All enter the list | 19.7 s | 0; 0 | 0; 0 | 0; 0 |
 
 Until its first crash, a ledger of bad tasks looks just like a sound one. So any rule that lets a sound ledger run in more ranks at once than the store can lose lets a bad one do so too, and all may then crash together.
 A slow start does not help, as the first tasks may be sound. Only the last row is safe. It idles three ranks in four for ever, and a program whose ranks each claim a task and then meet would hang.
-The middle row saved no data in these runs, and would stop sound ensembles after scattered failures until repair is done. Neither was kept, and [bug 1120](bugs/1120-bad-task-takes-the-store.md) is closed by this argument.
+The middle row saved no data in these runs, and would stop sound ensembles after scattered failures until repair is done. It was dropped at first for that. It has since been built, as an outage is worse than a pause, and it waits only while repair can help. The rest of [bug 1120](bugs/1120-bad-task-takes-the-store.md) is closed by this argument.
 
 ## Left
 
-- First tries are not limited, so many bad tasks at once can still take the store.
+- First tries are not limited until ranks have died, so many bad tasks at once can still take the store.
 - A job that is down to one copy takes tasks over though their crashes would lose data.
 - A task that freezes its owner is never failed. Its second try goes ahead after 2 s even with no spare rank, unless that could lose data, and later ones wait 8 s, 32 s and so on.

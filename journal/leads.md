@@ -59,7 +59,6 @@ Its cut is timed by a sleep of one second, but I do not know whether the test or
 
 - `users.reference` failed in 2 of 15 runs on crowded cores. In the one that was kept, a `get_many` just after a restore ended `Unavailable` within 1 s. The same commands then passed 60 of 60, here and at 3d83c52e.
 - A guest that holds a ledger's claim takes 30 s to close below the floor, as it tries to give the claim back.
-- In Fortran, an absent optional argument of assumed rank as the `into` of `get_many` compiles, and then crashes.
 - On a list that is thin for lack of room, erases are still acknowledged on fewer than three nodes. The guarantees say so.
 - `launch` traces ranks after a SIGTERM. That was not tried under Yama, on processors other than x86-64, or with MPI ranks that exchange messages meanwhile.
 - `cases.links.detour_keeps_its_slow_hop` showed bug 2724 in 2 of 9 runs, and in 0 of 8 at 3d83c52e.
@@ -72,7 +71,6 @@ Its cut is timed by a sleep of one second, but I do not know whether the test or
 ## From the work on benches
 
 - Repair's waits live in `Repair`, which is made anew each time a primary takes the lead back. One that is outbid every few seconds could keep putting off a missing copy. Found by reading.
-- Each ballot has versions of its own, so a range's 40 bits now last for 2^38 writes at worst: 32 days at 100,000 a second to one range. Nothing checks the end of them, as before.
 - `BadLinks.AMachineThatQueuesStays…` failed 3 of 10 other seeds, against none before benches. When a chassis goes silent, going round it nearly doubles the traffic on a nearly full link, which delays the council.
 - About one bench seed in 12,000 fails, in [the ways listed](bench-safety.md#seeds). None of those is a loss.
 - In one whole run, a paused rank of `restarted_ranks_resume_apart` got `Unknown`, and its message was not kept. That is probably the one that the manual allows for a put during a new life, which the case now accepts. 48 more runs did not show it.

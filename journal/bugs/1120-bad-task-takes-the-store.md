@@ -10,6 +10,10 @@ Rank: 1. Status: fixed. Tests: `users.failed_tasks`, `recipes.CrashingTask`, `si
 
 **Test.** At b9d89b05 an exception in one task ends all six ranks.
 
+**Fixed later: deaths that come in waves.** Once ranks have died in two domains, a storer begins no first try while its crash would stop a range or endanger a block, and repair can still change that (`SecondTries::awaits_repair`).
+It waits at most until repair has stood still for 60 s. A calm job makes no call for this. The cost is a pause after scattered failures of hardware. `recipes.CrashingTask.AFirstTryWaitsForRepairOnlyAfterDeathsInTwoDomains` shows the wait.
+The simulated figures for this rule are those of its prototype, and were not taken again.
+
 **Closed by proof:** many bad tasks whose first tries crash together still take the store, and no store could prevent that.
 
 1. Until its first crash, a ledger of bad tasks makes the same calls as one of sound tasks. So whatever lets sound tasks run in all ranks at once lets bad ones too.

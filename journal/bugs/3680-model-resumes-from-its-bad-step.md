@@ -13,6 +13,10 @@ Rank: 1. Status: fixed. Tests: `cases.checkpoints.model_that_went_back_resumes_f
 
 **Cost.** A program that resumed and then put a lower step must give `at_most`.
 
-**A put alone does not go back.** A running model may save step 2 again after step 3, and the next resume gives 3. No store could give 2 instead: a program that corrects an older step,
-or repeats a failed put of it, makes the same calls, and would lose its acknowledged step 3. Nor may the put be refused, as `later_save_is_taken_for_a_repeat` holds the store to its promise that a kept step can be saved again.
-So a running model says which it means, by a resume with `at_most`.
+**The rest, fixed later.** A running model could still save step 2 again after step 3, and the next resume gave 3. That was closed by an argument: a program that corrects an older step makes the same calls.
+The argument shows only that no *answer* suits both. An error does, so a put that would begin a save below the highest whole step is now `InvalidArgument`. A save that has begun can be finished.
+`ARunningModelGoesBackByAResumeAndNotByAPut` asserted the old behaviour, and now asserts the error.
+
+One put is exempt. A model of one part may take over by a put, and the writer that it replaces may have saved more since it asked for `latest`. It followed the manual, so those steps do not count against it.
+
+**Cost.** An older kept step can no longer be saved again, and threads must begin their steps in order.

@@ -26,4 +26,14 @@ By reading, a write also has no ticket if its call is interrupted while the proc
 
 **Cost.** A checksum of each large result. A repeat with another result leaves the first in the store until the ledger is retired.
 
-**Left.** An array of up to 8 MiB is one plain put under the user's key. Without its ticket it may land after a later write, as any plain write that ended `Unknown` may.
+**The rest, fixed later.** An array of up to 8 MiB is one plain put under the user's key, and without its ticket could land after a later write. Three places forgot tickets by age. None now forgets one that is unsettled:
+
+| Place | Rule | Test |
+|---|---|---|
+| A rank's `Tickets` | It settles each write by itself, and keeps an old ticket until that is done | `peer.OldTickets` |
+| A guest's `GuestWrites` | New writes make it settle the tickets beyond the newest 262,144. At twice as many it refuses writes as `Unavailable` | `guest.GuestWrites` |
+| The recipes' `UnsettledWrites` | When it is full, each new write first settles an old one, or ends `Unavailable` | `recipes.LargeArray.AWriteIsStoppedHoweverManyHaveEndedUnknownSince` |
+
+These tests were written with the fix. No test takes a real guest to so many unknown writes.
+
+**Left.** By reading, a call that is interrupted while its process is too short of memory to end it within 2 s has no ticket at all.
