@@ -23,7 +23,7 @@ std::string_view folder_of_key(std::string_view key) {
   return tasks.empty() ? CheckpointSeries::save_folder_of(key) : tasks;
 }
 
-int64_t position_of(std::string_view record) {
+int64_t position_of_record(std::string_view record) {
   uint64_t position = 0;
   for (const char byte : record.substr(record.size() - kPositionBytes)) {
     position = position << 8 | static_cast<uint8_t>(byte);
@@ -44,7 +44,7 @@ bool RecipeRemains::defers(std::string_view key, Version version) {
   if (is_record_key(key) || is_length_key(key)) {
     Log& log = logs_[length_key(user_name_of(key))];
     log.newest = std::max(log.newest, version);
-    if (is_record_key(key)) log.first = std::min(log.first, position_of(key));
+    if (is_record_key(key)) log.first = std::min(log.first, position_of_record(key));
     return true;
   }
   if (was_deferred(key, version)) return true;
