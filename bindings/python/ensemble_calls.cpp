@@ -115,14 +115,15 @@ struct Ledger {
   }
 
   // A win is appended to `won`, as a pending signal's exception would drop a returned one.
-  void finish(holdfast_claim& claim, py::handle result, const py::list& more, py::list won) const {
+  void finish(holdfast_claim& claim, py::handle result, py::handle more, py::list won) const {
     const Argument value(HOLDFAST_PUT, py::bytes("result"), result, py::int_(0), py::none());
-    std::deque<Argument> held;
+    std::deque<std::string> copies;  // A sequence may make each element in the place of the last.
     std::vector<holdfast_payload> payloads;
     for (const py::handle each : more) {
-      const holdfast_call& call =
-          held.emplace_back(HOLDFAST_PUT, py::bytes("payload"), each, py::int_(0), py::none()).call;
-      payloads.push_back({call.value, call.value_size});
+      const Argument element(HOLDFAST_PUT, py::bytes("payload"), each, py::int_(0), py::none());
+      const std::string& copy = copies.emplace_back(
+          std::string_view(static_cast<const char*>(element.call.value), element.call.value_size));
+      payloads.push_back({copy.data(), copy.size()});
     }
     const holdfast_result finished = without_gil([&] {
       return holdfast_ledger_finish_with(raw.get(), &claim, value.call.value, value.call.value_size,

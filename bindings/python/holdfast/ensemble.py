@@ -52,7 +52,7 @@ class Claim:
         won, self._untold = self._untold, []
         try:
             if not won:
-                self._ledger.finish(self._claim, result, list(more), won)
+                self._ledger.finish(self._claim, result, more, won)
         except BaseException:
             self._untold += won
             raise
