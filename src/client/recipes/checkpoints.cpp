@@ -156,9 +156,22 @@ ModelLife Checkpoints::resume_once(int64_t number, int64_t at_most) {
   return life;
 }
 
+// A process that is paused in this call may have been replaced, and its successor's steps stay.
 ModelLife Checkpoints::begin_private_life(int64_t at_most) {
-  return begin(new_life(Kind::kPrivate), at_most, [](const CheckpointRecord&) { return false; })
-      ->life;
+  const ModelLife next = new_life(Kind::kPrivate);
+  const CheckpointRecord first = at_most == kHighestStep ? CheckpointRecord{} : *series_.read();
+  const auto is_successors = [&](const SavedStep& step) {
+    return step.is_whole && step.id.number > at_most && step.life != first.life.id &&
+           first.find(step.id) == nullptr;
+  };
+  const auto stays = [&](const CheckpointRecord& state) {
+    if (std::ranges::none_of(state.steps, is_successors)) return false;
+    throw CallFailed({Status::kConflict},
+                     fmt::format("another start of the model has resumed the checkpoints {:?} "
+                                 "during this call, and has saved steps above {} since",
+                                 series_.name(), at_most));
+  };
+  return begin(next, at_most, stays)->life;
 }
 
 ModelLife Checkpoints::resume_alone(int64_t at_most) {
@@ -211,7 +224,15 @@ bool Checkpoints::may_meet_in(const CheckpointRecord& state) {
     if (!step.is_whole || step.id.number <= at_most) continue;
     (going_back_.lives.contains(step.life) ? has_old : has_new) = true;
   }
-  if (!has_old && !state.life.began_above(at_most) && is_gathering(state.life)) return true;
+  if (!has_old && !state.life.began_above(at_most) && is_gathering(state.life)) {
+    if (state.parts == series_.parts()) return true;
+    // The call that gave another number may have been abandoned. If not, it comes here next.
+    if (std::exchange(awaited_life_, 0) == 0) return false;
+    throw std::invalid_argument(
+        fmt::format("another rank resumes the checkpoints {:?} with {} parts, and this one with "
+                    "{}; give all ranks the same",
+                    series_.name(), state.parts, series_.parts()));
+  }
   if (!has_new) return false;
   throw CallFailed({Status::kConflict},
                    fmt::format("others have resumed the checkpoints {:?} without this rank, and "
@@ -236,7 +257,6 @@ std::optional<ModelLife> Checkpoints::resume_all(Time deadline, int64_t at_most)
   while (true) {
     const Record record = begin(new_life(Kind::kAllRanks), at_most,
                                 [&](const CheckpointRecord& state) { return may_meet_in(state); });
-    check_parts_of_life(series_, *record);
     awaited_life_ = record->life.id;
     auto met = pass_barrier(client_, barrier_of(series_, record->life.id),
                             std::min(deadline, client_.now() + kLifeCheckPeriod));
