@@ -110,17 +110,6 @@ TEST(GoingBack, AProcessThatIsReplacedInItsCallDiscardsNoStepOfItsSuccessor) {
   EXPECT_THAT(model.steps(), ElementsAre(1, 2));
 }
 
-TEST(GoingBack, OnlyTheRankThatStillWaitsIsToldOfAnotherNumberOfParts) {
-  ThreeSteps model;
-  ModelProcess odd(model.job, 5, Member{{0}}, 3);
-  ASSERT_FALSE(odd.saved().resume_all(model.job.time));
-  const std::vector<ModelProcess*> ranks = start_all_ranks(model);
-  ASSERT_FALSE(ranks[1]->saved().resume_all(model.job.time));
-  EXPECT_THROW(odd.saved().resume_all(model.job.time), std::invalid_argument);
-  EXPECT_THAT(meet_at_most(model.job, ranks, std::vector(ranks.size(), kHighestStep)),
-              testing::Each(3));
-}
-
 TEST(GoingBack, APutBelowTheResumedStepChangesNothing) {
   ThreeSteps model;
   ModelProcess& next = model.start();
@@ -310,6 +299,17 @@ TEST(GoingBack, AResumeGivesNoStepThatWasDiscardedBeforeItsBarrierOpened) {
                        });
   EXPECT_THAT(meet_at_most(model.job, ranks, std::vector(ranks.size(), kHighestStep)),
               testing::Each(2));
+}
+
+TEST(GoingBack, OnlyTheRankThatStillWaitsIsToldOfAnotherNumberOfParts) {
+  ThreeSteps model;
+  ModelProcess odd(model.job, 5, Member{{0}}, 3);
+  ASSERT_FALSE(odd.saved().resume_all(model.job.time));
+  const std::vector<ModelProcess*> ranks = start_all_ranks(model);
+  ASSERT_FALSE(ranks[1]->saved().resume_all(model.job.time));
+  EXPECT_THROW(odd.saved().resume_all(model.job.time), std::invalid_argument);
+  EXPECT_THAT(meet_at_most(model.job, ranks, std::vector(ranks.size(), kHighestStep)),
+              testing::Each(3));
 }
 
 TEST(GoingBack, TheListOfStepsHasOnlyWholeOnes) {
