@@ -32,6 +32,7 @@ TEST_F(OneRank, ARangeRefusesWritesBeforeItsVersionsReachTheNextGenerations) {
   for (const int quarters : {2, 3}) {
     Replica worn;
     worn.restart_after(static_cast<Sequence>(quarters) << (kSequenceBits - 2));
+    worn.table.store("key", 7, Value::copy_of("old"));
     Pipeline pipeline(services, worn, kTerm);
     Writes writes(services, worn, pipeline, kTerm.generation);
     Request put{.path = {kOther, 2}, .op = Op::kPut, .key = "key"};

@@ -3,7 +3,7 @@
 It exits with 1. With --control that rank is a storer, which is run again.
 """
 
-# Expected to fail: bug 5413.
+# Expected to fail in some runs: bug 5413.
 
 import sys
 import tempfile
