@@ -361,7 +361,7 @@ class Slurm(unittest.TestCase):
         output = self.played["saved_by_operator"].result()
         kept = " ".join(f"holdfast-1/snapshots/snapshot-00000{number}" for number in (2, 3, 4))
         self.assertIn(f"\n{kept}\n", output)
-        self.assertRegex(output, "resuming from .*snapshot-000004")
+        self.assertRegex(output, "resuming from .*snapshot-000005")  # The requeue's own.
         self.assertIn("counts 6", output)
 
     def test_mistakes_end_the_job_and_are_named(self):

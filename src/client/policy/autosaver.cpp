@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "client/policy/unsaved_stores.h"
+#include "node/runtime/hanging_look.h"
 #include "protocol/membership/view/rosters.h"
 #include "protocol/peer/peer.h"
 #include "snapshot/save_news.h"
@@ -60,6 +62,14 @@ std::optional<RangeId> dead_range_in(const View& view, Rank saver) {
   return std::nullopt;
 }
 
+bool try_to_note_lifted_seals(const SavePlan& plan, Epoch epoch) {
+  try {
+    return look_unless_it_hangs([plan, epoch] { note_lifted_seals(plan, epoch); });
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 Autosaver::Autosaver(LocalRank& rank, SavePlan plan, Log log)
@@ -70,7 +80,11 @@ Autosaver::Autosaver(LocalRank& rank, SavePlan plan, Log log)
       }),
       // A restart cannot tell when the last save was, and must not put the next one off.
       periodic_due_(steady_clock::now() + (rank.rejoined() ? Duration{} : plan_.series.every)),
-      thread_("holdfast-saver", [this] { work(); }) {}
+      thread_("holdfast-saver", [this] { work(); }) {
+  // Before its program can write.
+  if (const std::optional<Epoch> epoch = rank.rejoined() ? duty().open_in : std::nullopt)
+    std::ignore = try_to_note_lifted_seals(plan_, *epoch);
+}
 
 void Autosaver::stop() {
   {
@@ -99,6 +113,7 @@ Autosaver::Duty Autosaver::duty() {
     duty = {saver == self, saver && saver_in(view, saver) == self, view.state(self).finished,
             view.is_sealed()};
     duty.dead_to_declare = peer.dead_to_declare();
+    if (view.last_save().stage == LastSave::Stage::kOwed) duty.open_in = view.epoch();
     // A job that is sealed while ranks work is being saved by whoever asked for the seal.
     if (view.awaits_last_save() && !view.has_working_ranks()) {
       duty.last_save = view.last_save().sealed_in;
@@ -117,6 +132,7 @@ void Autosaver::work() {
     Duty now;
     try {
       now = duty();
+      mark_lifted_seals(now);
       step(now);
     } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next look repeats it.
     }
@@ -126,6 +142,13 @@ void Autosaver::work() {
                       [this] { return stopped_ || has_news_; });
     has_news_ = false;
   }
+}
+
+// A rank that was only suspended returns without an `open`.
+void Autosaver::mark_lifted_seals(const Duty& duty) {
+  if (duty.is_sealed && (duty.is_saver || duty.is_deputy)) may_have_lifted_seal_ = true;
+  if (may_have_lifted_seal_ && duty.open_in)
+    may_have_lifted_seal_ = !try_to_note_lifted_seals(plan_, *duty.open_in) || attempt_;
 }
 
 // Every rank has finished or exited, so no operator need decide that the dead are gone for good.

@@ -37,6 +37,7 @@ class Autosaver {
     bool is_sealed = false;
     std::optional<Epoch> last_save;     // The seal that awaits one.
     std::optional<RangeId> dead_range;  // That rules this one out.
+    std::optional<Epoch> open_in;       // The view, if the store takes writes.
     std::vector<Rank> dead_to_declare;  // Before there can be a seal or a save.
   };
   // One try at a save. It has a thread of its own, as a hung file system would hold that for ever.
@@ -52,6 +53,7 @@ class Autosaver {
 
   Duty duty();
   void work();
+  void mark_lifted_seals(const Duty& duty);
   void recover(const std::vector<Rank>& dead);
   void step(const Duty& duty);
   void begin(const Duty& duty);
@@ -70,6 +72,7 @@ class Autosaver {
   Instant last_due_;
   std::optional<std::pair<Epoch, Instant>> last_failing_since_;
   std::optional<Epoch> reported_;
+  bool may_have_lifted_seal_ = false;
 
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -144,7 +144,7 @@ std::vector<Tenant> tenants_with_writes(const fs::path& series) {
   std::erase_if(tenants, [&](const Tenant& tenant) {
     try {
       const std::optional<JobRecord> claimed = Directory(series / tenant.claim).read_job();
-      if (!claimed) return true;
+      if (!claimed) return !has_any_snapshot(series, tenant.claim);
       const std::optional<JobRecord> own = Directory(tenant.directory).read_job();
       return own && own->secret == claimed->secret && own->has_failed_to_restore();
     } catch (const StartError&) {
@@ -312,7 +312,7 @@ void OutsetChooser::check_for_lost_writes(const RestoreSource& source,
     const SnapshotOrigin origin = read_origin(source.path).value_or(SnapshotOrigin{});
     const bool is_its_own =
         dead->launch != 0 ? origin.lineage.launch == dead->launch : unsaved.empty();
-    if (origin.sealed_in != 0 && is_its_own) return;
+    if (is_sealed(fs::path(source.path)) && is_its_own) return;
   } else if (unsaved.empty() || !carries_series_on(dead)) {
     return;
   }

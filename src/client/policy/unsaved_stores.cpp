@@ -11,6 +11,12 @@
 namespace holdfast::core {
 namespace {
 
+constexpr std::string_view kReopenedName = "reopened";
+
+bool is_saved_under(const SeriesEntry& entry, const std::string& claim) {
+  return !entry.is_partial && read_tenant(entry.path).value_or(Tenant{}).claim == claim;
+}
+
 // It bears the claim's name, as a later store may take the folder over by renaming it.
 std::filesystem::path unwritten_mark(const std::filesystem::path& claim) {
   return claim / ("unwritten" + claim.filename().native());
@@ -19,13 +25,31 @@ std::filesystem::path unwritten_mark(const std::filesystem::path& claim) {
 }  // namespace
 
 bool is_sealed(const SeriesEntry& snapshot) {
-  return snapshot.origin && snapshot.origin->sealed_in != 0;
+  std::error_code error;
+  return snapshot.origin && snapshot.origin->sealed_in != 0 &&
+         !exists(snapshot.path / kReopenedName, error) && !error;
+}
+
+bool is_sealed(const std::filesystem::path& snapshot) {
+  return is_sealed(SeriesEntry{.path = snapshot, .origin = read_origin(snapshot)});
+}
+
+void note_lifted_seals(const SavePlan& plan, Epoch epoch) {
+  for (const SeriesEntry& entry : list_series(plan.series.directory)) {
+    if (!is_saved_by(entry, plan.lineage.launch) || !is_sealed(entry)) continue;
+    // A partial one takes the mark along if it is published.
+    if (entry.origin->sealed_in < epoch.value) std::ofstream(entry.path / kReopenedName).close();
+  }
+}
+
+bool has_any_snapshot(const std::filesystem::path& series, const std::string& claim) {
+  return std::ranges::any_of(
+      list_series(series), [&](const SeriesEntry& entry) { return is_saved_under(entry, claim); });
 }
 
 bool has_sealed_snapshot(const std::filesystem::path& series, const std::string& claim) {
   return std::ranges::any_of(list_series(series), [&](const SeriesEntry& entry) {
-    return !entry.is_partial && is_sealed(entry) &&
-           read_tenant(entry.path).value_or(Tenant{}).claim == claim;
+    return is_sealed(entry) && is_saved_under(entry, claim);
   });
 }
 

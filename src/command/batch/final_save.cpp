@@ -17,6 +17,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
+namespace fs = std::filesystem;
 
 constexpr uint32_t kMostTurns = 3;
 constexpr core::Duration kSaversBeat = 250ms;
@@ -53,7 +54,7 @@ class SaversTurn {
     try {
       if (turn == 0) orders_.is_under_slurm() ? await_handlers(handlers) : await_holds();
       began = Clock::now();
-      is_saved = save();
+      is_saved = save_all();
     } catch (const std::exception& error) {
       announce_failure(error.what());
     }
@@ -124,38 +125,43 @@ class SaversTurn {
     return awaited.empty() ? std::nullopt : std::optional(*awaited.begin());
   }
 
-  [[nodiscard]] bool is_store_open() const {
-    const std::optional<core::JobRecord> record = own_.record_at_home();
-    return record && !record->finished;
+  [[nodiscard]] bool is_open(const fs::path& store) const {
+    const std::vector<fs::path> open = own_.open_stores(roster_.size());
+    return std::ranges::count(open, store) > 0;
+  }
+
+  [[nodiscard]] bool save_all() const {
+    bool is_done = true;
+    for (const fs::path& store : own_.open_stores(roster_.size())) is_done &= save(store);
+    return is_done;
   }
 
   // False if another try may do better.
-  [[nodiscard]] bool save() const {
-    if (!is_store_open()) return true;
-    if (seal_if_restoring()) return true;
-    Errand save(final_save_command(board_, orders_.series));
+  [[nodiscard]] bool save(const fs::path& store) const {
+    if (seal_if_restoring(store)) return true;
+    Errand save(final_save_command(store, orders_.series));
     for (Clock::time_point answered = Clock::now();
          !save.await(kLookAtFinalSave) && !save.exit_code() && !stop_.stop_requested();) {
-      if (const core::ViewPtr view = view_of_job(board_.job_directory())) {
-        replace_lost_council(*view);
+      if (const core::ViewPtr view = view_of_job(store)) {
+        replace_lost_council(store, *view);
         answered = Clock::now();
-      } else if (is_store_open() && Clock::now() > answered + kStoreIsDeadAfter &&
-                 !core::job_answers(board_.job_directory())) {
+      } else if (is_open(store) && Clock::now() > answered + kStoreIsDeadAfter &&
+                 !core::job_answers(store)) {
         break;
       }
     }
     const std::string output(absl::StripTrailingAsciiWhitespace(save.output()));
     if (save.exit_code() == 0) board_.announce(output);
-    if (save.exit_code() == 0 || !is_store_open() || stop_.stop_requested()) return true;
-    const bool answers = save.exit_code() && view_of_job(board_.job_directory());
+    if (save.exit_code() == 0 || !is_open(store) || stop_.stop_requested()) return true;
+    const bool answers = save.exit_code() && view_of_job(store);
     announce_failure(answers || !output.empty() ? output : "its store does not answer");
     if (!answers) std::ignore = board_.raise(Noticeboard::kSaveFailed);
     return !answers;
   }
 
   // A store that is sealed before it has loaded its snapshot has never taken a write.
-  [[nodiscard]] bool seal_if_restoring() const {
-    const std::unique_ptr<core::Endpoint> store = try_to_attach(board_.job_directory());
+  [[nodiscard]] bool seal_if_restoring(const fs::path& directory) const {
+    const std::unique_ptr<core::Endpoint> store = try_to_attach(directory);
     for (const auto latest = Clock::now() + kStoreIsDeadAfter; store && Clock::now() < latest;
          std::this_thread::sleep_for(kLookAtHolds)) {
       const auto view =
@@ -174,8 +180,11 @@ class SaversTurn {
   // A sealed store needs only one holder of each range, but the seal needs the council. If most of
   // its seats have died, no view says so. `recover` refuses ranks that answer, and copies that may
   // be old.
-  void replace_lost_council(const core::View& view) const {
-    if (own_.whose(view.plan().lineage.launch) != OwnStores::Whose::kOwn) return;
+  void replace_lost_council(const fs::path& store, const core::View& view) const {
+    if (store == own_.directory() &&
+        own_.whose(view.plan().lineage.launch) != OwnStores::Whose::kOwn) {
+      return;
+    }
     std::set<uint32_t> dead;
     for (const core::Rank rank : view.suspended()) dead.insert(view.number_of(rank));
     const bool has_lost_batch_node = board_.is_raised(Noticeboard::kRequeued);
@@ -189,7 +198,7 @@ class SaversTurn {
     std::erase_if(dead, [&](uint32_t rank) {
       return view.numbering().in_store(rank).value >= view.layout().size();
     });
-    Errand({{own_program(), "recover", "--dir", board_.job_directory(), "--dead-ranks",
+    Errand({{own_program(), "recover", "--dir", store, "--dead-ranks",
              fmt::format("{}", fmt::join(dead, ","))}})
         .await();
   }

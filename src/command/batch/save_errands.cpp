@@ -20,9 +20,8 @@ void announce_requeue(const Noticeboard& board, std::string_view why) {
   board.announce(fmt::format("{}; requeueing the job", why));
 }
 
-Launch save_command(const Noticeboard& board, const std::string& series) {
-  return {{own_program(), "snapshot", "--dir", board.job_directory()},
-          {{"HOLDFAST_SNAPSHOT_DIR", series}}};
+Launch save_command(const std::filesystem::path& store, const std::string& series) {
+  return {{own_program(), "snapshot", "--dir", store}, {{"HOLDFAST_SNAPSHOT_DIR", series}}};
 }
 
 // To all steps, as the requeue's own would go.
@@ -48,8 +47,8 @@ bool requeue(const Noticeboard& board, const Orders& orders, std::string_view wh
   }
 }
 
-Launch final_save_command(const Noticeboard& board, const std::string& series) {
-  Launch save = save_command(board, series);
+Launch final_save_command(const std::filesystem::path& store, const std::string& series) {
+  Launch save = save_command(store, series);
   save.command.emplace_back("--hasty");
   return save;
 }
@@ -79,8 +78,8 @@ void SaveErrands::start(Step step) {
   step_ = step;
   switch (step) {
     case Step::kSaving:
-      errand_.emplace(
-          (wish_->is_final ? final_save_command : save_command)(board_, orders_.series));
+      errand_.emplace((wish_->is_final ? final_save_command : save_command)(board_.job_directory(),
+                                                                            orders_.series));
       break;
     case Step::kAsking:
       errand_.emplace(status_query(orders_.job));

@@ -66,6 +66,6 @@ class SaveErrands {
 bool requeue(const Noticeboard& board, const Orders& orders, std::string_view why);
 
 // It seals the store for good, and then saves it.
-Launch final_save_command(const Noticeboard& board, const std::string& series);
+Launch final_save_command(const std::filesystem::path& store, const std::string& series);
 
 }  // namespace holdfast::tools

@@ -67,8 +67,6 @@ class Scheduler {
   // An answer also shows that this node is not cut off. `witness` is another that lives, if any.
   [[nodiscard]] virtual Launch status_query(const std::string& witness) const = 0;
   [[nodiscard]] virtual std::optional<JobStatus> read_status(Errand& ended_query) const = 0;
-  // The times, if they are known without a query.
-  [[nodiscard]] virtual std::optional<JobStatus> fixed_times() const = 0;
   [[nodiscard]] virtual std::string lack_of_status() const = 0;  // In words.
   [[nodiscard]] virtual Launch requeue_command(const Noticeboard& board) const = 0;
   // What to run now and then, if anything, so that the job outlives its script's node.

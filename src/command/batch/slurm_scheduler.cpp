@@ -97,8 +97,6 @@ class SlurmScheduler final : public Scheduler {
     return parse_status(ended_query.output());
   }
 
-  [[nodiscard]] std::optional<JobStatus> fixed_times() const override { return std::nullopt; }
-
   [[nodiscard]] std::string lack_of_status() const override {
     return "squeue does not give the job's time limit and nodes";
   }

@@ -217,8 +217,10 @@ class RankWatch {
     const auto has_closed = std::make_shared<bool>();
     const auto read = [has_closed, rank, own = own_, size = size_] {
       const std::optional<core::JobRecord> record = own.last_record(size);
-      *has_closed = (record && own.inbox().has_heard({record->launch().value, rank})) ||
-                    has_closed_with(rank, record, core::LauncherMarks(own.directory()).numbering());
+      const core::LauncherMarks marks(own.directory());
+      const bool had_left = record && record->finished && !marks.life_that_left(rank).empty();
+      *has_closed = had_left || (record && own.inbox().has_heard({record->launch().value, rank})) ||
+                    has_closed_with(rank, record, marks.numbering());
     };
     return core::look_unless_it_hangs(read) && *has_closed;
   }

@@ -125,6 +125,21 @@ std::optional<core::JobRecord> OwnStores::last_record(uint32_t size) const {
   return std::nullopt;
 }
 
+std::vector<std::filesystem::path> OwnStores::open_stores(uint32_t size) const {
+  std::vector<std::filesystem::path> open;
+  if (const auto record = record_at_home(); record && !record->finished) open.push_back(directory_);
+  const std::vector<StoreReport> all = stores(size);
+  for (const StoreReport& store : std::views::reverse(all)) {
+    if (core::is_same_place(store.directory, directory_)) continue;
+    const auto record = record_in_place_of(store);
+    if (record && record->launch().value == store.launch && !record->finished &&
+        (open.empty() || !store.saving.series.empty())) {
+      open.emplace_back(store.directory);
+    }
+  }
+  return open;
+}
+
 std::string OwnStores::why_any_unsaved(uint32_t size) const {
   // Ranks of an earlier release tell nothing, and others may have had no folder to tell it in.
   if (const auto record = core::Directory(directory_).read_job();

@@ -32,6 +32,9 @@ class OwnStores {
   [[nodiscard]] bool has_any(uint32_t size) const { return !stores(size).empty(); }
   // The record in its own directory, or else the newest that still stands elsewhere.
   [[nodiscard]] std::optional<core::JobRecord> last_record(uint32_t size) const;
+  // The directories of those that have yet to close and have a place to be saved in. That is its
+  // own series, or for the first of them the launcher's. The one at home comes first.
+  [[nodiscard]] std::vector<std::filesystem::path> open_stores(uint32_t size) const;
   // For ranks that have ended. Empty only if each store is shown to have all that it owed.
   [[nodiscard]] std::string why_any_unsaved(uint32_t size) const;
 

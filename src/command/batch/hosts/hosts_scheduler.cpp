@@ -67,14 +67,6 @@ class HostsScheduler final : public Scheduler {
     return status;
   }
 
-  [[nodiscard]] std::optional<JobStatus> fixed_times() const override {
-    const HostOrders& given = orders_.on_hosts;
-    if (given.time_limit == core::Duration{}) return std::nullopt;
-    const auto now = std::chrono::system_clock::now().time_since_epoch();
-    return JobStatus{.time_left = given.ends_at - std::chrono::duration_cast<core::Duration>(now),
-                     .time_limit = given.time_limit};
-  }
-
   [[nodiscard]] std::string lack_of_status() const override {
     return "this host has failed to reach another";
   }
