@@ -1,6 +1,8 @@
 #include "snapshot/block_packs.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -20,6 +22,17 @@ constexpr auto kPlaceInTable = [](const auto& placed) {
 
 uint32_t draw_of(const ListedBlock& block) { return static_cast<uint32_t>(block.digest >> 32); }
 
+// A link to a symbolic link is one too, and BeeGFS can make one in place of a hard link. Either
+// would break with the earlier snapshot. Nobody may change the file who could not change a new one.
+bool is_file_of_own(const fs::path& link, uint64_t bytes) {
+  struct stat file {};
+  struct stat folder {};
+  return lstat(link.c_str(), &file) == 0 && lstat(link.parent_path().c_str(), &folder) == 0 &&
+         S_ISREG(file.st_mode) && std::cmp_equal(file.st_size, bytes) &&
+         file.st_uid == folder.st_uid &&
+         (file.st_mode & ~folder.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+}
+
 }  // namespace
 
 BlockPacks::BlockPacks(fs::path staging, RangeId range)
@@ -36,13 +49,10 @@ BlockPacks::BlockPacks(fs::path staging, RangeId range)
 void BlockPacks::take_stock(const EarlierPart& earlier) {
   const bool is_published = !earlier.snapshot.empty();
   const fs::path directory = is_published ? staging_.parent_path() / earlier.snapshot : staging_;
-  // A range's file is written after its packs, so a newer pack has been tampered with.
-  const fs::file_time_type closed = last_write_time(directory / earlier.part.name);
   std::vector<bool> is_usable;
   for (SnapshotPack pack : earlier.part.packs) {
     pack.shares += is_published ? 1 : 0;
-    is_usable.push_back(pack.shares <= kMostShares &&
-                        last_write_time(directory / pack.name) <= closed);
+    is_usable.push_back(pack.shares <= kMostShares || is_hasty(staging_));
     packs_.push_back({is_published ? directory : fs::path(), std::move(pack)});
   }
   for (SavedRow& row : PartReader(directory, earlier.part).rows_of_blocks()) {
@@ -91,7 +101,11 @@ bool BlockPacks::share(const Item& listed) {
   if (pack.use == Pack::Use::kUndecided) {
     pack.use = adopt(pack) ? Pack::Use::kUsed : Pack::Use::kRefused;
   }
-  if (pack.use != Pack::Use::kUsed || !is_intact(twin->row, pack)) return false;
+  if (pack.use != Pack::Use::kUsed) return false;
+  if (!is_intact(twin->row, pack)) {
+    has_met_damage_ = true;
+    return false;
+  }
   rows_.push_back(*twin);
   return true;
 }
@@ -99,7 +113,7 @@ bool BlockPacks::share(const Item& listed) {
 // Unseen damage would pass into each new snapshot, while a series removed its last good one. What
 // is in the partial directory has been written or read by this save.
 bool BlockPacks::is_intact(const SavedRow& row, Pack& pack) const {
-  if (pack.source.empty()) return true;
+  if (pack.source.empty() || is_hasty(staging_)) return true;
   try {
     if (!pack.file)
       pack.file = std::make_unique<File>(staging_ / pack.saved.name, File::Mode::kRead);
@@ -115,13 +129,18 @@ bool BlockPacks::adopt(Pack& pack) const {
   const double wanted_share = static_cast<double>(pack.wanted_bytes) /
                               static_cast<double>(std::max<uint64_t>(pack.passed_bytes, 1));
   const double wanted = wanted_share * static_cast<double>(pack.listed_bytes);
-  if (2 * wanted < static_cast<double>(pack.saved.bytes - kPreambleBytes)) return false;
+  const bool is_waste = 2 * wanted < static_cast<double>(pack.saved.bytes - kPreambleBytes);
+  if (is_waste && !is_hasty(staging_)) return false;
   if (pack.is_own) return true;
   std::string name = new_name();
   std::error_code error;
   create_hard_link((pack.source.empty() ? staging_ : pack.source) / pack.saved.name,
                    staging_ / name, error);
-  if (error) return false;
+  if (error || !is_file_of_own(staging_ / name, pack.saved.bytes)) {
+    remove(staging_ / name, error);
+    return false;
+  }
+  utimensat(AT_FDCWD, (staging_ / name).c_str(), nullptr, 0);  // Against purges by age.
   pack.saved.name = std::move(name);
   return pack.is_own = true;
 }
@@ -199,6 +218,18 @@ void BlockPacks::remove_own() {
   std::error_code ignored;
   for (const Pack& pack : packs_) {
     if (pack.is_own) remove(staging_ / pack.saved.name, ignored);
+  }
+}
+
+void check_shared_blocks(const fs::path& snapshot, const SnapshotPart& part) {
+  std::vector<std::unique_ptr<File>> files(part.packs.size());
+  for (const SavedRow& row : PartReader(snapshot, part).rows_of_blocks()) {
+    const SnapshotPack& pack = part.packs[row.pack - 1];
+    if (pack.shares == 0) continue;
+    std::unique_ptr<File>& file = files[row.pack - 1];
+    if (!file) file = std::make_unique<File>(snapshot / pack.name, File::Mode::kRead);
+    if (file->checksum_at(row.offset, row.size) == row.checksum) continue;
+    refuse_as_damaged(file->path(), "a block that it shares fails its checksum");
   }
 }
 

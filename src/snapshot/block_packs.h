@@ -14,10 +14,11 @@ namespace holdfast::core {
 //
 // A pack never changes once it is closed, and each writer links it under a name of its own, which
 // no other writer removes. A block is read back before it is shared, so whatever is wrong with an
-// earlier pack, its blocks are just written anew.
+// earlier pack, its blocks are just written anew. A hasty save has no time for that: it shares all
+// that it can, and reads it back once it is published.
 class BlockPacks {
  public:
-  // So many later snapshots share a pack. This bounds a range's files.
+  // So many later snapshots share a pack, and then a hasty one. This bounds a range's files.
   static constexpr uint32_t kMostShares = 8;
 
   BlockPacks(std::filesystem::path staging, RangeId range);
@@ -28,6 +29,7 @@ class BlockPacks {
   void write(const Item& listed, const Value& block);  // If it could not be shared.
 
   SnapshotPart finish(PartWriter& part);
+  [[nodiscard]] bool has_met_damage() const { return has_met_damage_; }  // In an earlier pack.
 
   // The cut is lost. Closes the new pack, so that the next cut can go on from it.
   void set_aside();
@@ -67,8 +69,12 @@ class BlockPacks {
   std::vector<Pack> packs_;
   std::vector<Placed> earlier_;  // In the order of the pages.
   size_t passed_ = 0;
+  bool has_met_damage_ = false;
   std::vector<Placed> rows_;
   std::unique_ptr<StreamFile> new_pack_;  // The last of `packs_`.
 };
+
+// Reads back the blocks that a part has from earlier snapshots. Throws SnapshotError.
+void check_shared_blocks(const std::filesystem::path& snapshot, const SnapshotPart& part);
 
 }  // namespace holdfast::core

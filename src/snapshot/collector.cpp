@@ -145,6 +145,9 @@ void PartCollector::keep(RangeId range, const PartReport& report) {
   progress_.written[range.value] = report;
   if (is_hasty(staging_)) return;
   std::optional<EarlierPart>& earlier = progress_.earlier[range.value];
+  if (earlier && report.has_met_damage && progress_.damaged.empty()) {
+    progress_.damaged = earlier->snapshot;
+  }
   if (earlier && earlier->snapshot.empty()) remove_part(staging_, earlier->part);
   earlier.reset();
   if (!report.part.packs.empty()) earlier = {"", report.part};

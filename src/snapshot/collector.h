@@ -19,6 +19,7 @@ struct SaveProgress {
   EarlierParts earlier;        // For each range, the newest finished file that has blocks.
   std::set<RangeId> troubled;  // Ranges whose primary has stalled or failed to write.
   uint32_t cuts = 0;
+  std::string damaged;  // The earlier snapshot, if some of its blocks were found damaged.
   Retrier::Clock::time_point began = Retrier::Clock::now();
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/checksum.h"
 #include "protocol/flow/timing.h"
 #include "snapshot/retrier.h"
 #include "snapshot/writer.h"
@@ -15,6 +16,7 @@ namespace {
 
 // After a failed attempt, writes run freely for so many times as long as it may have held them.
 constexpr int kRestPerHold = 4;
+constexpr Duration kFirstRestInQueue = std::chrono::milliseconds(50);
 constexpr Duration kLongestRestOfCut = std::chrono::seconds(2);
 // A failover slows one attempt. If so many in a row outlast the hold, the job's calls do too.
 constexpr size_t kSlowAttempts = 4;
@@ -41,10 +43,15 @@ void refuse_if_closed(const Outcome& outcome) {
 }
 
 // Checking an attempt that was never made drops the earlier ones.
+void StoreCut::drop_attempts() {
+  ++attempt_;
+  ask_all(Op::kCheckCut);
+}
+
 StoreCut::~StoreCut() {
-  if (attempt_++ == 0) return;
+  if (attempt_ == 0) return;
   try {
-    ask_all(Op::kCheckCut);
+    drop_attempts();
   } catch (const std::exception&) {
     return;  // The primaries drop a cut that nobody asks about.
   }
@@ -91,7 +98,7 @@ void StoreCut::await_every_range(Duration patience) {
   }
 }
 
-bool StoreCut::attempt(const CutTerms& terms) {
+StoreCut::Attempt StoreCut::attempt(const CutTerms& terms) {
   ++attempt_;
   const std::vector<Outcome> taken =
       ask_all(Op::kCut, [&](uint32_t) { return encode_value(terms); });
@@ -99,18 +106,38 @@ bool StoreCut::attempt(const CutTerms& terms) {
   const std::vector<Outcome> checked =
       ask_all(Op::kCheckCut, [&](uint32_t range) { return encode_value(mark_of(taken[range])); });
   std::ranges::transform(taken, owners_.begin(), &Outcome::value);
-  return std::ranges::equal(taken, checked, [](const Outcome& first, const Outcome& second) {
+  if (std::ranges::count(taken, Status::kFull, &Outcome::status) > 0) return Attempt::kCrowdedOut;
+  const auto is_unchanged = [](const Outcome& first, const Outcome& second) {
     return first.status == Status::kOk && second.status == Status::kOk &&
            first.version == second.version;
-  });
+  };
+  return std::ranges::equal(taken, checked, is_unchanged) ? Attempt::kTaken : Attempt::kFailed;
+}
+
+// Saves that each kept the cuts of some ranges would shut each other out, as would those that
+// always tried together.
+void StoreCut::make_way(uint32_t turns_missed) {
+  drop_attempts();
+  const Duration most = doubled(kFirstRestInQueue, turns_missed, kLongestRestOfCut);
+  const auto spread = static_cast<uint64_t>(most.count() / 2);
+  std::this_thread::sleep_for(most -
+                              Duration(hash_of(encode(std::pair(name_, attempt_))) % spread));
 }
 
 void StoreCut::take(Duration patience, uint32_t cuts_lost) {
   std::vector<Duration> failed;
+  uint32_t turns_missed = 0;
   for (Retrier retrier(patience); !retrier.exhausted();) {
     await_every_range(patience);
     const auto began = Retrier::Clock::now();
-    if (attempt({hold_after(failed), patience_after(cuts_lost)})) return;
+    const Attempt end =
+        attempt({hold_after(failed), patience_after(cuts_lost), kind_of_save(name_)});
+    if (end == Attempt::kTaken) return;
+    if (end == Attempt::kCrowdedOut) {
+      make_way(turns_missed++);
+      retrier.renew();
+      continue;
+    }
     const auto took = std::chrono::duration_cast<Duration>(Retrier::Clock::now() - began);
     failed.push_back(took);
     std::this_thread::sleep_for(std::min(kRestPerHold * took, kLongestRestOfCut));
@@ -119,7 +146,7 @@ void StoreCut::take(Duration patience, uint32_t cuts_lost) {
       fmt::format("the ranges did not all answer at one instant in {} attempts, as the job is "
                   "overloaded or its "
                   "ranks keep failing; see `holdfast status`",
-                  attempt_));
+                  failed.size()));
 }
 
 }  // namespace holdfast::core

@@ -25,16 +25,21 @@ class StoreCut {
 
   void release(std::span<const RangeId> ranges);  // Lets their primaries drop it.
   void forget() { attempt_ = 0; }                 // Every range has been released.
-  // Throws SnapshotError. `cuts_lost` is how many this save has taken in vain.
+  // Throws SnapshotError. `cuts_lost` is how many this save has taken in vain. While other saves
+  // have all of a range's cuts it waits, as each of those either advances or fails.
   void take(Duration patience, uint32_t cuts_lost);
   // The member that keeps the range's cut, as the value of an Op::kSnapshot.
   [[nodiscard]] const Value& owner_of(RangeId range) const { return owners_[range.value]; }
   [[nodiscard]] Version version_of(RangeId range) const { return versions_[range.value]; }
 
  private:
+  enum class Attempt : uint8_t { kTaken, kFailed, kCrowdedOut };
+
   std::vector<Outcome> ask_all(Op op, const std::function<Value(uint32_t)>& value_for = {});
   void await_every_range(Duration patience);
-  bool attempt(const CutTerms& terms);
+  Attempt attempt(const CutTerms& terms);
+  void drop_attempts();
+  void make_way(uint32_t turns_missed);
 
   Endpoint& endpoint_;
   std::string name_;

@@ -4,6 +4,9 @@
 #include <array>
 #include <bit>
 
+#include "base/checksum.h"
+#include "snapshot/folder.h"
+#include "snapshot/series_entries.h"
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -28,17 +31,21 @@ uint32_t read_length(File& file) {
   return std::bit_cast<uint32_t>(length);
 }
 
-// Newest first. A link may lead to another file system, which may hang.
-std::vector<fs::path> snapshots_in(const fs::path& directory) {
+// Newest first. A link or a mount leads to another file system, which may hang. The owner is
+// compared with that of `staging`, as a file server may map this process to another user.
+std::vector<fs::path> snapshots_beside(const fs::path& staging, bool only_numbered) {
   std::vector<std::pair<fs::file_time_type, fs::path>> found;
   const auto deadline = std::chrono::steady_clock::now() + kLongestSearch;
+  const FolderIdentity own = identify_folder(staging).value_or(FolderIdentity{});
   std::error_code error;
-  for (fs::directory_iterator entry(directory, error);
+  for (fs::directory_iterator entry(staging.parent_path(), error);
        entry != end(entry) && std::chrono::steady_clock::now() < deadline; entry.increment(error)) {
-    if (entry->is_symlink(error) || !entry->is_directory(error) ||
-        entry->path().filename().native().find(kPartialMark) != std::string::npos) {
+    const std::string name = entry->path().filename();
+    if (name.find(kPartialMark) != std::string::npos || (only_numbered && !series_number(name))) {
       continue;
     }
+    const std::optional<FolderIdentity> folder = identify_folder(*entry);
+    if (!folder || folder->device != own.device || folder->owner != own.owner) continue;
     const fs::file_time_type saved = last_write_time(entry->path() / kManifestName, error);
     if (!error) found.emplace_back(saved, entry->path());
   }
@@ -51,17 +58,27 @@ std::vector<fs::path> snapshots_in(const fs::path& directory) {
 
 }  // namespace
 
-EarlierParts find_earlier_parts(const fs::path& directory, uint64_t launch, size_t ranges) {
+uint64_t sharing_mark(uint64_t launch, const fs::path& folder) {
+  const std::optional<FolderIdentity> identity = identify_folder(folder);
+  return launch != 0 && identity ? hash_of(encode(std::pair(launch, identity->inode))) | 1 : 0;
+}
+
+EarlierParts find_earlier_parts(const fs::path& staging, uint64_t launch, size_t ranges,
+                                SharingBase base) {
   EarlierParts parts(ranges);
-  if (launch == 0) return parts;
-  for (const fs::path& snapshot : snapshots_in(directory)) {
+  if (launch == 0 || base == SharingBase::kNone) return parts;
+  bool skips_next = base == SharingBase::kBeforeNewest;
+  for (const fs::path& snapshot : snapshots_beside(staging, skips_next)) {
     SnapshotManifest manifest;
     try {
       manifest = read_manifest(snapshot);
     } catch (const SnapshotError&) {
       continue;
     }
-    if (manifest.shares_with != launch || manifest.parts.size() != ranges) continue;
+    if (manifest.shares_with == 0 || manifest.shares_with != sharing_mark(launch, snapshot) ||
+        manifest.parts.size() != ranges || std::exchange(skips_next, false)) {
+      continue;
+    }
     for (size_t range = 0; range < ranges; ++range) {
       SnapshotPart& part = manifest.parts[range];
       if (!part.packs.empty()) parts[range] = {snapshot.filename(), std::move(part)};
@@ -86,7 +103,7 @@ void list_earlier_parts(const fs::path& staging, const EarlierParts& parts) {
   remove(staging / kEarlierPartsName, ignored);
   File file(staging / kEarlierPartsName, File::Mode::kCreate);
   file.write(bytes);
-  file.sync_and_close();
+  file.close();  // Other nodes see it only now. It does not outlast the save.
 }
 
 std::optional<EarlierPart> earlier_part_of(const fs::path& staging, RangeId range) {

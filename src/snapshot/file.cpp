@@ -1,5 +1,6 @@
 #include "snapshot/file.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
@@ -7,6 +8,8 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <map>
+#include <mutex>
 #include <utility>
 
 #include "base/checksum.h"
@@ -32,6 +35,18 @@ std::string_view advice_for(std::error_code cause) {
     default:
       return "";
   }
+}
+
+// Replaces the descriptor that is left open for a file of this name, and returns the last. Either
+// may be -1, for none.
+int swap_left_open(const std::string& name, int descriptor) {
+  // Never destroyed, as a writer may still run while the process exits.
+  static auto& mutex = *new std::mutex;
+  static auto& descriptors = *new std::map<std::string, int>;
+  const std::scoped_lock lock(mutex);
+  const auto last = descriptors.extract(name);
+  if (descriptor >= 0) descriptors.emplace(name, descriptor);
+  return last ? last.mapped() : -1;
 }
 
 }  // namespace
@@ -64,7 +79,7 @@ File::File(std::filesystem::path path, Mode mode)
 }
 
 File::~File() {
-  if (descriptor_ >= 0) close(descriptor_);
+  if (descriptor_ >= 0) ::close(descriptor_);
 }
 
 uint64_t File::size() const {
@@ -80,6 +95,9 @@ size_t File::read(std::span<char> buffer) {
   while (filled < buffer.size()) {
     const ssize_t count =
         TEMP_FAILURE_RETRY(::read(descriptor_, buffer.data() + filled, buffer.size() - filled));
+    if (count < 0 && errno == EAGAIN) {
+      throw BrokenSnapshot(quoted_path(path_) + " is not a regular file");
+    }
     if (count < 0) throw UnreadableSnapshot("read", path_, {errno, std::generic_category()});
     if (count == 0) break;
     filled += static_cast<size_t>(count);
@@ -149,22 +167,37 @@ void File::sync_file_system() {
 }
 
 void File::sync_and_close() {
-  // A close would wait for a network file system, so it is left to the end of the process.
+  // A close would wait for a network file system.
   if (is_hasty(path_.parent_path())) {
-    descriptor_ = -1;
+    const File of_earlier_try(path_,
+                              swap_left_open(path_.filename(), std::exchange(descriptor_, -1)));
     return;
   }
   sync();
-  if (close(std::exchange(descriptor_, -1)) != 0 && errno != EINTR) fail("close");
+  close();
+}
+
+void File::close() {
+  if (::close(std::exchange(descriptor_, -1)) != 0 && errno != EINTR) fail("close");
+}
+
+void File::sync_left_open(const std::filesystem::path& path) {
+  const int descriptor = swap_left_open(path.filename(), -1);
+  (descriptor >= 0 ? File(path, descriptor) : File(path, Mode::kRead)).sync_and_close();
 }
 
 void File::fail(std::string_view action) const {
   throw SnapshotError(action, path_, {errno, std::generic_category()});
 }
 
-void sync_name(const std::filesystem::path& path) {
+// Lustre commits nothing for the sync of a directory, and names only at a file's first sync. That
+// of a new file commits the earlier changes too.
+void sync_name(const std::filesystem::path& path, const std::filesystem::path& spare) {
   try {
     File(path.parent_path(), File::Mode::kRead).sync_and_close();
+    File file(spare, File::Mode::kCreate);
+    const absl::Cleanup remove_spare = [&] { unlink(spare.c_str()); };
+    file.sync_and_close();
   } catch (const SnapshotError&) {
     File(path, File::Mode::kRead).sync_file_system();
   }

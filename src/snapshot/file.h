@@ -45,6 +45,8 @@ inline constexpr std::string_view kPartialMark = ".partial-";
 inline constexpr std::string_view kHastyMark = ".hasty";
 // Likewise, a save of one prefix. So a writer that cannot see which fails, and saves no other key.
 inline constexpr std::string_view kPrefixMark = ".prefix";
+// Likewise, the job's own save into its series, which waits for no other.
+inline constexpr std::string_view kSeriesMark = ".series";
 inline bool is_hasty(const std::filesystem::path& directory) {
   const std::string name = directory.filename();
   return name.ends_with(kHastyMark) && name.find(kPartialMark) != std::string::npos;
@@ -72,13 +74,21 @@ class File {
   // Syncs a growing file in steps, so that its writer shows progress on a slow file system. One
   // sync at the end could take as long as the whole snapshot.
   void sync_if_due();
+  // In a hasty save's directory this leaves the file open, for sync_left_open.
   void sync_and_close();
+  void close();
   void sync_file_system();
+  // For a file of a hasty save that has been published. BeeGFS syncs only the writes of the
+  // descriptor that is named, so this takes the one that wrote the file, if this process has it.
+  static void sync_left_open(const std::filesystem::path& path);
 
  private:
   static constexpr uint64_t kLeastSyncStep = uint64_t{1} << 20;
   static constexpr uint64_t kMostSyncStep = uint64_t{32} << 20;
   static constexpr std::chrono::seconds kQuickSync{1};
+
+  File(std::filesystem::path path, int descriptor)
+      : path_(std::move(path)), descriptor_(descriptor) {}
 
   void sync();
   [[noreturn]] void fail(std::string_view action) const;
@@ -91,7 +101,8 @@ class File {
   std::optional<std::chrono::steady_clock::duration> half_step_took_;
 };
 
-// Makes the name of `path` durable, also in a directory that may not be read.
-void sync_name(const std::filesystem::path& path);
+// Makes the name of `path` durable, also in a directory that may not be read. For a moment that
+// takes the unused name `spare`, which is beside it.
+void sync_name(const std::filesystem::path& path, const std::filesystem::path& spare);
 
 }  // namespace holdfast::core

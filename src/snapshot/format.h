@@ -49,7 +49,7 @@ struct SnapshotPart {
 struct SnapshotManifest {
   Generation generation;  // No version that the job had given out is of a later one.
   std::vector<SnapshotPart> parts;
-  uint64_t shares_with = 0;  // The launch whose later snapshots may share its packs, or 0.
+  uint64_t shares_with = 0;  // 0 if no later snapshot may share its packs; see sharing_mark.
   std::string prefix;  // If it is not empty, the snapshot has only the keys that start with it.
   HOLDFAST_FIELDS(generation, parts, shares_with, prefix)
 };
@@ -63,7 +63,8 @@ struct SnapshotOrigin {
   HOLDFAST_FIELDS(lineage, number, by_jobs_saver, sealed_in)
 };
 
-// For names that no other process picks.
+// For names that no other process picks. Its bytes are hexadecimal digits.
+inline constexpr size_t kUniqueSuffixBytes = 16;
 std::string unique_suffix();
 // A deposed primary may still be writing the range, so each attempt has names of its own.
 std::string new_part_name(RangeId range);

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "node/runtime/endpoint.h"
+#include "snapshot/earlier_parts.h"
 #include "snapshot/format.h"
 #include "wire/view_image.h"
 
@@ -25,6 +26,12 @@ SnapshotSummary summary_of(const std::filesystem::path& target, const SnapshotMa
 // Thrown by SaveHooks::on_step to end a save that is no longer wanted, which is no failure.
 class SaveCalledOff : public std::exception {};
 
+// A hasty save has been published, but the blocks that it shares cannot all be read.
+class SpoiledShare : public SnapshotError {
+ public:
+  using SnapshotError::SnapshotError;
+};
+
 // For a caller that follows a save. The functions are optional.
 struct SaveHooks {
   std::function<void()> on_step;  // Runs at least every few seconds. Throwing ends the save.
@@ -33,6 +40,7 @@ struct SaveHooks {
   // The job is about to be killed; see kHastyMark. The save first seals the store for good. It
   // removes no older snapshot, as it may not last.
   bool is_hasty = false;
+  SharingBase base = SharingBase::kNewest;
 };
 
 // Saves one instant of the store in the new directory `path`, which appears whole or not at all.

@@ -7,21 +7,34 @@ namespace {
 
 constexpr size_t kMostTroubleBytes = 600;  // The news must fit in a key.
 
+std::vector<Outcome> tell_primaries(Endpoint& endpoint, size_t ranges, const SaveNews& news) {
+  const std::string key = encode(news);
+  std::vector<Call> calls;
+  for (uint32_t range = 0; range < ranges; ++range) {
+    calls.push_back({.op = Op::kSnapshot, .key = key, .target = range});
+  }
+  std::vector<Outcome> outcomes(calls.size());
+  endpoint.run(calls, outcomes);
+  return outcomes;
+}
+
 }  // namespace
 
 void spread_save_news(Endpoint& endpoint, size_t ranges, SaveNews news) noexcept {
   try {
     news.trouble.resize(std::min(news.trouble.size(), kMostTroubleBytes));
-    const std::string key = encode(news);
-    std::vector<Call> calls;
-    for (uint32_t range = 0; range < ranges; ++range) {
-      calls.push_back({.op = Op::kSnapshot, .key = key, .target = range});
-    }
-    std::vector<Outcome> outcomes(calls.size());
-    endpoint.run(calls, outcomes);
+    tell_primaries(endpoint, ranges, news);
   } catch (const std::exception&) {
     return;  // The save's own outcome matters more.
   }
+}
+
+uint64_t exchange_highest_number(Endpoint& endpoint, size_t ranges, uint64_t number) {
+  const SaveNews news{.kind = SaveNews::Kind::kNumbered, .number = number};
+  for (const Outcome& outcome : tell_primaries(endpoint, ranges, news)) {
+    number = std::max(number, decode_value<uint64_t>(outcome.value).value_or(0));
+  }
+  return number;
 }
 
 // A directory is absolute, and news begins with its small `kind`.
@@ -45,8 +58,16 @@ bool SaveNewsLog::hear(std::string_view key) {
       failed_ = now;
       trouble_ = std::move(news->trouble);
       break;
+    case SaveNews::Kind::kNumbered:
+      highest_number_ = std::max(highest_number_, news->number);
+      break;
   }
   return true;
+}
+
+Outcome SaveNewsLog::answer() const {
+  const std::scoped_lock lock(mutex_);
+  return {.value = encode_value(highest_number_)};
 }
 
 void SaveNewsLog::start() {

@@ -24,11 +24,35 @@ namespace {
 
 constexpr size_t kKeysPerScanPage = 4096;
 
+// Keys can be read without this record, so damage to it only makes each absence doubtful.
+std::vector<ResetRanges> reset_ranges_or_all(const std::filesystem::path& directory) {
+  try {
+    return read_reset_ranges(directory);
+  } catch (const SnapshotError&) {
+    return {{.job_size = 1, .ranges = {RangeId{}}}};
+  }
+}
+
+// What the saving job knew of resets. It is read at once, as the snapshot may be removed later.
+CrewNews crew_of_snapshot(const std::filesystem::path& directory,
+                          const SnapshotManifest& manifest) {
+  CrewNews news{.crew = {.copies = 1, .domains = 1}, .stretches = {Stretch{}}};
+  news.crew.size = manifest.parts.size();
+  news.crew.resets.last = read_last_reset(directory, manifest);
+  news.crew.reset_ranges = reset_ranges_or_all(directory);
+  // That number is not stored, so after a reset no summary is trusted. Nor is one of format 1,
+  // whose releases could leave a record without its keys.
+  const bool is_in_doubt = news.crew.resets.last != 0 || !manifest.parts.front().has_index();
+  news.crew.resets.losses = is_in_doubt ? UINT64_MAX : 0;
+  return news;
+}
+
 class SavedStore final : public Endpoint {
  public:
-  explicit SavedStore(std::filesystem::path directory)
+  SavedStore(std::filesystem::path directory, const SnapshotManifest& manifest)
       : directory_(std::move(directory)),
-        parts_(read_manifest(directory_).parts),
+        parts_(manifest.parts),
+        crew_(encode_value(crew_of_snapshot(directory_, manifest))),
         readers_(parts_.size()) {}
 
   void run(std::span<Call> calls, std::span<Outcome> outcomes) override {
@@ -57,33 +81,38 @@ class SavedStore final : public Endpoint {
 
  private:
   Outcome answer(const Call& call) {
-    if (call.op == Op::kGet) {
-      Outcome got = get(call.key);
-      const auto excerpt = Excerpt::asked_by(call.value);
-      if (excerpt && got.value.size() > kMostUncutBytes) excerpt->apply_to(got);
-      return got;
-    }
+    if (call.op == Op::kGet) return get(call.key, Excerpt::asked_by(call.value));
     if (call.op == Op::kScan) return scan(call);
     if (call.op == Op::kUsage) return usage(call.target, call.key);
     if (call.op != Op::kCrew) {
       throw std::invalid_argument(
           "a snapshot can only be read and scanned; for other calls, restore it into a job");
     }
-    CrewNews news;
-    news.crew.size = parts_.size();
-    return {.value = encode_value(news)};
+    return {.value = crew_};
   }
 
   // Format 1 lets a key be in any file, though a job saved it in that of its range.
-  Outcome get(const std::string& key) {
+  Outcome get(const std::string& key, const std::optional<Excerpt>& excerpt) {
     const size_t own = Layout::range_of(key, static_cast<uint32_t>(parts_.size())).value;
     for (size_t tried = 0; tried < (parts_[own].has_index() ? 1 : parts_.size()); ++tried) {
       PartReader& reader = reader_of((own + tried) % parts_.size());
-      if (const std::optional<SavedRow> row = reader.find(key)) {
-        return {.version = row->version, .value = reader.value_of(*row)};
-      }
+      if (const std::optional<SavedRow> row = reader.find(key)) return read(reader, *row, excerpt);
     }
     return {Status::kNotFound};
+  }
+
+  // A value has one checksum, so all of it is read for any of its bytes.
+  static Outcome read(PartReader& reader, const SavedRow& row,
+                      const std::optional<Excerpt>& excerpt) {
+    Outcome got{.version = row.version};
+    const bool is_cut = excerpt && row.size > kMostUncutBytes;
+    if (is_cut && excerpt->most_bytes() == 0) {
+      got.number = row.size;
+      return got;
+    }
+    got.value = reader.value_of(row);
+    if (is_cut) excerpt->apply_to(got);
+    return got;
   }
 
   // A place's position is a run of the index.
@@ -143,6 +172,7 @@ class SavedStore final : public Endpoint {
 
   const std::filesystem::path directory_;
   const std::vector<SnapshotPart> parts_;
+  const Value crew_;
   std::mutex mutex_;
   std::vector<std::optional<PartReader>> readers_;
 };
@@ -159,7 +189,8 @@ std::filesystem::path snapshot_to_read(const std::filesystem::path& path) {
 }
 
 std::unique_ptr<Endpoint> open_saved_store(const std::filesystem::path& path) {
-  return std::make_unique<SavedStore>(snapshot_to_read(path));
+  const std::filesystem::path directory = snapshot_to_read(path);
+  return std::make_unique<SavedStore>(directory, read_manifest(directory));
 }
 
 }  // namespace holdfast::core

@@ -22,7 +22,8 @@ std::string why_unsaved(const SaveState& state, bool has_closed);
 // Whether the store that saved `entry` began with what `ancestor` holds, at any remove.
 bool descends_from(const SeriesEntry& entry, const SeriesEntry& ancestor);
 
-// For a launch that restores `source`: fills in what it descends from in `directory`.
+// For a launch that restores `source`: fills in what it descends from in `directory`, and sees to
+// it that its numbers go on above that snapshot's.
 void trace_lineage(Lineage& lineage, const std::filesystem::path& directory,
                    const RestoreSource& source);
 

@@ -51,8 +51,18 @@ Duration time_for(uint64_t bytes, size_t ranges, const std::string& directory) {
   return Duration(is_hasty(directory) ? 0 : bytes * 1'000'000 / per_second);
 }
 
-PartReport sync_part(const std::filesystem::path& request) {
-  File(request.parent_path(), File::Mode::kRead).sync_and_close();
+bool is_about_file(std::string_view request) {
+  return request.ends_with(kSyncRequest) || request.ends_with(kCheckRequest);
+}
+
+PartReport finish_hasty_file(const std::filesystem::path& request, RangeId range) {
+  const std::filesystem::path file = request.parent_path();
+  if (request.native().ends_with(kSyncRequest)) {
+    File::sync_left_open(file);
+  } else {
+    const std::filesystem::path snapshot = file.parent_path();
+    check_shared_blocks(snapshot, read_manifest(snapshot).parts.at(range.value));
+  }
   return {PartState::kWritten};
 }
 
@@ -62,6 +72,9 @@ PartReport sync_part(const std::filesystem::path& request) {
 class SnapshotWriter::Worker : public std::enable_shared_from_this<Worker> {
  public:
   PartReport report_on(RangeId range, size_t ranges, std::string_view directory);
+  bool has_task(RangeId range, std::string_view directory);
+  bool is_idle();
+  [[nodiscard]] uint64_t progress() const { return progress_; }
   void start(Endpoint& endpoint, bool at_once);
   bool can_run();
   void stop();
@@ -81,6 +94,7 @@ class SnapshotWriter::Worker : public std::enable_shared_from_this<Worker> {
     Clock::time_point next_check;
   };
 
+  std::list<Task>::iterator find_task(RangeId range, std::string_view directory);
   void wake();
   void work();
   std::optional<PartReport> write_range(const Task& task);
@@ -103,34 +117,78 @@ class SnapshotWriter::Worker : public std::enable_shared_from_this<Worker> {
   bool stopped_ = false;
 };
 
-SnapshotWriter::SnapshotWriter()
-    : worker_(std::make_shared<Worker>()), hasty_worker_(std::make_shared<Worker>()) {}
+SaveKind kind_of_save(std::string_view directory) {
+  if (is_hasty(directory) || is_about_file(directory)) return SaveKind::kHasty;
+  return directory.ends_with(kSeriesMark) ? SaveKind::kOfSeries : SaveKind::kOther;
+}
+
+SnapshotWriter::SnapshotWriter() {
+  for (Lane& lane : lanes_) lane.worker = std::make_shared<Worker>();
+}
 
 void SnapshotWriter::start(Endpoint& endpoint) {
-  worker_->start(endpoint, /*at_once=*/true);
-  hasty_worker_->start(endpoint, /*at_once=*/false);
+  for (const Lane& lane : lanes_) lane.worker->start(endpoint, /*at_once=*/&lane == lanes_.data());
 }
 
 void SnapshotWriter::stop() {
-  worker_->stop();
-  hasty_worker_->stop();
+  for (const Lane& lane : lanes_) lane.worker->stop();
+}
+
+// None while other directories keep all lanes busy that this kind may use.
+SnapshotWriter::Worker* SnapshotWriter::worker_for(RangeId range, std::string_view directory) {
+  for (const Lane& lane : lanes_) {
+    if (lane.worker->has_task(range, directory)) return lane.worker.get();
+  }
+  std::filesystem::path parent = std::filesystem::path(directory).parent_path();
+  if (is_about_file(directory)) parent = parent.parent_path().parent_path();
+  const std::pair wanted(kind_of_save(directory), std::move(parent));
+  const auto usable = std::span(lanes_).first(kLanesForAnySave + static_cast<size_t>(wanted.first));
+  auto lane = std::ranges::find(usable, wanted, &Lane::serves);
+  if (lane == usable.end()) {
+    lane = std::ranges::find_if(usable, [](const Lane& each) { return each.worker->is_idle(); });
+  }
+  if (lane == usable.end()) return nullptr;
+  // At the limit on threads, a save does better to wait its turn than to fail.
+  if (!lane->worker->can_run()) return lanes_.front().worker.get();
+  lane->serves = wanted;
+  return lane->worker.get();
 }
 
 Outcome SnapshotWriter::answer(RangeId range, size_t ranges, Generation generation,
                                std::string_view directory) {
-  // At the limit on threads, a hasty save does better to wait its turn than to fail.
-  const bool goes_ahead = is_hasty(directory) && hasty_worker_->can_run();
-  PartReport report = (goes_ahead ? hasty_worker_ : worker_)->report_on(range, ranges, directory);
+  const std::scoped_lock lock(mutex_);
+  PartReport report;
+  if (Worker* worker = worker_for(range, directory)) {
+    report = worker->report_on(range, ranges, directory);
+  } else {
+    for (const Lane& lane : lanes_) report.progress += lane.worker->progress();
+  }
   report.generation = generation;
   return {.value = encode_value(report)};
+}
+
+bool SnapshotWriter::Worker::has_task(RangeId range, std::string_view directory) {
+  const std::scoped_lock lock(mutex_);
+  return find_task(range, directory) != tasks_.end();
+}
+
+bool SnapshotWriter::Worker::is_idle() {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::none_of(
+      tasks_, [](const Task& task) { return task.report.state == PartState::kWriting; });
+}
+
+std::list<SnapshotWriter::Worker::Task>::iterator SnapshotWriter::Worker::find_task(
+    RangeId range, std::string_view directory) {
+  return std::ranges::find_if(tasks_, [&](const Task& known) {
+    return known.range == range && known.directory == directory;
+  });
 }
 
 PartReport SnapshotWriter::Worker::report_on(RangeId range, size_t ranges,
                                              std::string_view directory) {
   const std::scoped_lock lock(mutex_);
-  auto task = std::ranges::find_if(tasks_, [&](const Task& known) {
-    return known.range == range && known.directory == directory;
-  });
+  auto task = find_task(range, directory);
   if (task == tasks_.end()) {
     // Forgetting a result is safe: asked again, this rank writes another file.
     if (tasks_.size() == kMaxWriterTasks && tasks_.front().report.state != PartState::kWriting) {
@@ -198,8 +256,8 @@ void SnapshotWriter::Worker::work() {
     lock.unlock();
     std::optional<PartReport> report;
     try {
-      report =
-          task->directory.ends_with(kSyncRequest) ? sync_part(task->directory) : write_range(*task);
+      report = is_about_file(task->directory) ? finish_hasty_file(task->directory, task->range)
+                                              : write_range(*task);
     } catch (const std::exception& error) {
       report = {.state = PartState::kFailed, .error = error.what()};
     }
@@ -242,6 +300,7 @@ std::optional<PartReport> SnapshotWriter::Worker::write_range(const Task& task) 
     PartWriter part(path);
     const Version cut = copy_range(task, part, packs);
     PartReport report{.state = PartState::kWritten, .part = packs.finish(part), .cut = cut};
+    report.has_met_damage = packs.has_met_damage();
     std::move(remove_packs).Cancel();
     std::move(remove_part).Cancel();
     return report;

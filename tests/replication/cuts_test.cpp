@@ -5,6 +5,10 @@
 #include <map>
 #include <random>
 
+#include "protocol/flow/timing.h"
+#include "wire/codec.h"
+#include "wire/cut_terms.h"
+
 namespace holdfast::core {
 namespace {
 
@@ -34,6 +38,19 @@ class CutsTest : public testing::Test {
   Version last = 0;
   Time now;
 };
+
+TEST_F(CutsTest, SavesThatHaveAllTheirCutsLeaveSomeToEachMoreUrgentKind) {
+  int names = 0;
+  for (const SaveKind kind : {SaveKind::kOther, SaveKind::kOfSeries, SaveKind::kHasty}) {
+    const auto takes = [&] {
+      Request request = ask(1, std::to_string(++names).c_str());
+      request.value = encode_value(CutTerms{.hold = kCutHold, .kind = kind});
+      return cuts.take(request, last, now).status == Status::kOk;
+    };
+    EXPECT_TRUE(takes());
+    while (takes()) ASSERT_LT(names, 100);
+  }
+}
 
 TEST_F(CutsTest, PagesShowTheInstantOfTheCutWhateverIsWrittenBetweenThem) {
   std::minstd_rand random;

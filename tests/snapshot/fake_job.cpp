@@ -80,7 +80,7 @@ Outcome FakeJob::apply(const Call& call) {
     case Op::kExportBlock:
       return {.value = Value::copy_of(contents_.at(std::string(call.value.bytes())).second)};
     case Op::kSnapshot:
-      if (news.hear(call.key)) return {};
+      if (news.hear(call.key)) return news.answer();
       return hosts_.at(primary).answer({call.target}, kRanges, generation, call.key);
     case Op::kView:
       return {.value =

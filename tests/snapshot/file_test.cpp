@@ -57,5 +57,14 @@ TEST(NoFile, AFifoBlocksNobody) {
   EXPECT_FALSE(directory.read_job());
 }
 
+TEST(NoFile, NorDoesOneThatAWriterHoldsOpen) {
+  const tools::ScratchDirectory scratch;
+  const std::filesystem::path pipe = scratch.path() / "origin";
+  ASSERT_EQ(mkfifo(pipe.c_str(), 0600), 0);
+  const tools::Descriptor writer(open(pipe.c_str(), O_RDWR | O_CLOEXEC));
+  std::string bytes(4, '.');
+  EXPECT_THROW(File(pipe, File::Mode::kRead).read(bytes), BrokenSnapshot);
+}
+
 }  // namespace
 }  // namespace holdfast::core

@@ -85,6 +85,17 @@ TEST_F(Save, HoldsWritesLongerOnlyInAJobThatIsAlwaysTooSlowToSaveOtherwise) {
               testing::ElementsAre(kCutHold, kCutHold, kCutHold, kCutHold, testing::Gt(kSlowest)));
 }
 
+TEST_F(Save, WaitsPastItsPatienceWhileOtherSavesHaveAllCuts) {
+  FakeJob job(sample_contents(100));
+  const auto until = std::chrono::steady_clock::now() + milliseconds(500);
+  job.intercept = [&](const Call& call) -> std::optional<Outcome> {
+    const bool is_full = call.op == Op::kCut && std::chrono::steady_clock::now() < until;
+    return is_full && call.target == 3 ? std::optional(Outcome{Status::kFull}) : std::nullopt;
+  };
+  take_snapshot(job, path, milliseconds(200));
+  EXPECT_TRUE(contents_of(path) == job.contents());
+}
+
 TEST_F(Save, ASeriesKeepsItsNewestAndRefusesOneThatIsNotWhole) {
   FakeJob job(sample_contents(100));
   EXPECT_EQ(newest_in_series(path), std::nullopt);

@@ -260,5 +260,117 @@ TEST_F(Series, ASaverWhoseNumberIsTakenDrawsAnother) {
   EXPECT_EQ(newest_in_series(path), path / series_name(2));
 }
 
+TEST_F(Series, ANumberIsNotUsedAgainOnceItsSnapshotHasBeenMovedAway) {
+  const auto saves_after_a_move = [&](FakeJob& job, const std::filesystem::path& folder) {
+    save(job, 2);
+    const uint64_t highest = newest_published(folder);
+    for (const SeriesEntry& entry : list_series(folder)) remove_all(entry.path);
+    save(job);
+    EXPECT_EQ(newest_published(folder), highest + 1) << folder;
+  };
+  saves_after_a_move(launch(), path);
+  FakeJob& ousted = claim();
+  saves_after_a_move(ousted, path);
+  claim();
+  saves_after_a_move(ousted, detached(ousted));
+}
+
+TEST_F(Series, NumbersGoOnAboveASnapshotThatWasRestoredFromElsewhere) {
+  save(launch(), 3);
+  for (const char* name : {"snapshot-000003", "renamed"}) {
+    std::filesystem::copy(path / series_name(3), root / name);
+  }
+  for (const char* name : {"snapshot-000003", "renamed/"}) {
+    remove_all(path);
+    FakeJob& job = claim();
+    trace_lineage(job.plan.lineage, path, {1, root / name});
+    save(job);
+    EXPECT_THAT(numbers(), ElementsAre(4)) << name;
+  }
+}
+
+TEST_F(Series, AProgramsNumberMustBeAboveAllThatTheSeriesHasHad) {
+  FakeJob& job = claim();
+  save(job, 3);
+  remove_all(path / series_name(3));
+  for (const char* name : {"snapshot-0", "snapshot-1", "snapshot-2", "snapshot-3"}) {
+    EXPECT_THAT(thrown([&] { take_snapshot(job, path / name); }), HasSubstr("has had snapshot 3"));
+  }
+  take_snapshot(job, path / "snapshot-7");
+  remove_all(path / "snapshot-7");
+  save(job);
+  EXPECT_THAT(numbers(), ElementsAre(2, 8));
+}
+
+TEST_F(Series, OfTwoSavesWithOneNumberTheJobsDrawsAnother) {
+  FakeJob& job = launch();
+  job.intercept = [&](const Call& call) -> std::optional<Outcome> {
+    if (call.op == Op::kCut) create_directories(path / "snapshot-1");
+    return std::nullopt;
+  };
+  save(job);
+  EXPECT_THAT(numbers(), ElementsAre(1, 2));
+}
+
+TEST_F(Series, TwoSnapshotsWithTheHighestNumberAreAnErrorUnlessOneIsACopy) {
+  FakeJob& job = launch();
+  save(job, 2);
+  std::filesystem::copy(path / series_name(2), path / "snapshot-2");
+  EXPECT_EQ(refusal(), kNoError);
+  remove_all(path / "snapshot-2");
+  rename(path / series_name(1), path / "snapshot-2");
+  EXPECT_THAT(refusal(), HasSubstr("have the same number"));
+}
+
+TEST_F(Series, AFinishedSnapshotIsNotTakenForAPartialOneByItsName) {
+  FakeJob& job = claim();
+  save(job);
+  EXPECT_THAT(thrown([&] { take_snapshot(job, path / "run.partial-7"); }),
+              HasSubstr("marks a save as unfinished"));
+  take_snapshot(job, path / "named");
+  rename(path / "named", path / "run.partial-7");
+  EXPECT_THAT(refusal(), HasSubstr("run.partial-7\" may be the newest"));
+  take_snapshot_of_prefix(job, root / "archive", "k");
+  rename(root / "archive", path / "snapshot-7.partial-cycle7");
+  save(job, 9);
+  save(claim());
+  EXPECT_TRUE(exists(path / "snapshot-7.partial-cycle7" / kManifestName));
+}
+
+TEST_F(Series, RotationSparesASnapshotInWhichTheUserHasSavedAnother) {
+  FakeJob& job = launch();
+  save(job);
+  take_snapshot_of_prefix(job, path / series_name(1) / "archive", "k");
+  save(job, 3);
+  EXPECT_THAT(numbers(), ElementsAre(1, 3, 4));
+}
+
+TEST_F(Series, OnlyAMainStoreRemovesTheNewestSnapshotOfItsBatchJobsMainStore) {
+  const StoreOwner main{.stage = "sea", .turn = "first", .is_main = true};
+  FakeJob& first = launch(0, {"7", 1});
+  first.plan.owner = main;
+  save(first, 2);
+  save(launch(2), 3);  // A wrapper hides the batch job and the launch.
+  EXPECT_THAT(numbers(), ElementsAre(2, 4, 5));
+  FakeJob& resumed = launch(2, {"7", 1});
+  resumed.plan.owner = main;
+  save(resumed, 2);
+  EXPECT_THAT(numbers(), ElementsAre(4, 5, 6, 7));
+}
+
+TEST_F(Series, AStartDiscardsTheSaveThatAnOustedStoreBeganAfterTheClaimsWereListed) {
+  const Tenant old = *claim().plan.tenant;
+  const std::vector<std::filesystem::path> listed = claims_in(path);
+  const Tenant later{std::string(kClaimPrefix) + "later", root};
+  create_directories(path / later.claim / kHeldName);
+  for (const auto& [name, saver] :
+       {std::pair("snapshot-1.partial-old", old), std::pair("snapshot-2.partial-later", later)}) {
+    create_directories(path / name);
+    write_tenant(path / name, saver);
+  }
+  oust_others(path, listed, {"woken"});
+  EXPECT_THAT(numbers(), ElementsAre(-2));
+}
+
 }  // namespace
 }  // namespace holdfast::core

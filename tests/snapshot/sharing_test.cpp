@@ -51,6 +51,21 @@ class Sharing : public SnapshotTest {
     };
   }
 
+  void seal() {
+    job.last_save.stage = LastSave::Stage::kSealed;
+    job.intercept = [&](const Call& call) -> std::optional<Outcome> {
+      if (call.op != Op::kView) return std::nullopt;
+      ViewImage view{.ranges = std::vector<RangeState>(FakeJob::kRanges), .plan = job.plan};
+      view.last_save = job.last_save;
+      view.seals_for_good = true;
+      return Outcome{.value = encode_value(view)};
+    };
+  }
+
+  static void damage(const fs::path& pack) {
+    std::fstream(pack, std::ios::in | std::ios::out).seekp(99).put('!');
+  }
+
   std::atomic<size_t> fetched = 0;
   uint32_t seed = 0;
   std::string lost_cut;
@@ -157,22 +172,87 @@ TEST_F(Sharing, WritesWhatItCannotLink) {
   EXPECT_EQ(save("second"), kBlocks);
 }
 
-TEST_F(Sharing, AHastySaveSharesNothingAndIsNotShared) {
-  save("first");
-  job.last_save.stage = LastSave::Stage::kSealed;
-  job.intercept = [&](const Call& call) -> std::optional<Outcome> {
-    if (call.op != Op::kView) return std::nullopt;
-    ViewImage view{.ranges = std::vector<RangeState>(FakeJob::kRanges), .plan = job.plan};
-    view.last_save = job.last_save;
-    view.seals_for_good = true;
-    return Outcome{.value = encode_value(view)};
-  };
-  overwrite(1);
+TEST_F(Sharing, AHastySaveSharesAllThatItCanAndIsNotShared) {
+  for (uint32_t count = 0; count <= BlockPacks::kMostShares; ++count) save(std::to_string(count));
+  seal();
+  overwrite(kBlocks * 3 / 4);
   fetched = 0;
   take_snapshot(job, root / "hasty", kSavePatience, {.is_hasty = true});
-  EXPECT_EQ(fetched, kBlocks);
+  EXPECT_EQ(fetched, kBlocks * 3 / 4);
+  for (uint32_t count = 0; count <= BlockPacks::kMostShares; ++count) {
+    fs::remove_all(root / std::to_string(count));
+  }
   EXPECT_TRUE(contents_of(root / "hasty") == job.contents());
-  EXPECT_EQ(save("third"), 1);
+  EXPECT_EQ(save("later"), kBlocks);
+}
+
+TEST_F(Sharing, AHastySaveThatHasSharedDamageSavesAgain) {
+  const SeriesOptions series{.directory = root};
+  damage(a_pack_of(extend_series(job, series).path));
+  seal();
+  std::string log;
+  const SnapshotSummary saved = extend_series(
+      job, series, {.log = [&](std::string_view line) { log += line; }, .is_hasty = true});
+  EXPECT_THAT(log, HasSubstr("saving again"));
+  EXPECT_EQ(newest_in_series(root), saved.path);
+  EXPECT_TRUE(contents_of(saved.path) == job.contents());
+  EXPECT_EQ(list_series(root).size(), 2);
+}
+
+TEST_F(Sharing, TheTwoNewestOfASeriesHaveNoFileInCommon) {
+  std::vector<size_t> written;
+  while (written.size() < 6) {
+    fetched = 0;
+    const fs::path saved = extend_series(job, {.directory = path, .keep = 2}).path;
+    written.push_back(fetched);
+    EXPECT_TRUE(contents_of(saved) == job.contents());
+    for (const fs::path& file : fs::directory_iterator(saved)) EXPECT_EQ(hard_link_count(file), 1);
+    take_snapshot(job, path / "named");
+    fs::remove_all(path / "named");
+  }
+  EXPECT_THAT(written, testing::ElementsAre(kBlocks, kBlocks, 0, 0, 0, 0));
+}
+
+TEST_F(Sharing, ASaveThatMeetsDamageSaysSo) {
+  save("first");
+  damage(a_pack_of("first"));
+  std::string log;
+  take_snapshot(job, path, kSavePatience, {.log = [&](std::string_view line) { log += line; }});
+  EXPECT_THAT(log, HasSubstr("first\" are damaged"));
+}
+
+TEST_F(Sharing, ACopyOfAnyKindIsLeftAlone) {
+  save("first");
+  fs::copy(root / "first", root / "copy");
+  fs::create_directory(root / "view");
+  fs::copy(root / "first", root / "view",
+           fs::copy_options::recursive | fs::copy_options::create_symlinks);
+  EXPECT_EQ(save("second"), 0);
+  EXPECT_EQ(hard_link_count(a_pack_of("copy")), 1);
+  for (const char* name : {"first", "view"}) fs::remove_all(root / name);
+  EXPECT_TRUE(contents_of(root / "second") == job.contents());
+  fs::remove_all(root / "second");
+  EXPECT_EQ(save("third"), kBlocks);
+}
+
+TEST_F(Sharing, APackThatIsALinkOrThatOthersMayWriteIsNotShared) {
+  save("first");
+  const fs::perms usual = status(root / "first").permissions() & fs::perms::others_write;
+  fs::rename(a_pack_of("first"), root / "moved");
+  fs::create_symlink(root / "moved", a_pack_of("first"));
+  const size_t of_range = save("second");
+  EXPECT_GT(of_range, 0);
+  EXPECT_FALSE(is_symlink(a_pack_of("second")));
+  fs::permissions(a_pack_of("second"), fs::perms::others_write, fs::perm_options::add);
+  EXPECT_EQ(save("third"), usual == fs::perms::none ? of_range : 0);
+}
+
+TEST_F(Sharing, ASharedPackGetsANewDate) {
+  save("first");
+  const auto old = fs::file_time_type::clock::now() - std::chrono::hours(1000);
+  last_write_time(a_pack_of("first"), old);
+  EXPECT_EQ(save("second"), 0);
+  EXPECT_GT(last_write_time(a_pack_of("second")), old + std::chrono::hours(999));
 }
 
 // The fake job writes one range at a time, so some are finished and one is under way.

@@ -3,7 +3,6 @@
 #include "client/api/boundary.h"
 #include "client/api/translate.h"
 #include "holdfast/binding.h"
-#include "snapshot/format.h"
 
 using namespace holdfast::core;  // NOLINT(google-build-using-namespace)
 
@@ -16,9 +15,7 @@ holdfast_result holdfast_was_reset_since(holdfast_store* store, uint64_t mark, u
     Session& session = *session_of(store);
     session.check_not_forked();
     uint64_t& last = required(now, "the place for the mark");
-    const std::string path = session.place().dir;
-    last = session.call_options().is_snapshot ? read_last_reset(path, read_manifest(path))
-                                              : client_of(store).crew()->last_reset();
+    last = client_of(store).crew()->last_reset();
     return numbered(last != mark ? 1 : 0);
   });
 }

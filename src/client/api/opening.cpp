@@ -199,7 +199,7 @@ std::shared_ptr<Session> open_session(const holdfast_options& given, bool knows_
   const auto writer = std::make_shared<SnapshotWriter>();
   const auto news = std::make_shared<SaveNewsLog>();
   config.snapshot = [writer, news](const Peer& peer, RangeId range, std::string_view key) {
-    if (news->hear(key)) return Outcome{};
+    if (news->hear(key)) return news->answer();
     return writer->answer(range, peer.view().layout().size(), peer.view().range(range).generation,
                           key);
   };

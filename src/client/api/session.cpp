@@ -126,10 +126,7 @@ void Session::refuse_snapshot() const {
     throw std::invalid_argument("a snapshot is no job, and has no ranks");
 }
 
-std::shared_ptr<const CrewNews> Session::fetch_news() {
-  refuse_snapshot();
-  return fetch_news(retry_for());
-}
+std::shared_ptr<const CrewNews> Session::fetch_news() { return fetch_news(retry_for()); }
 
 ViewPtr Session::fetch_view() {
   refuse_snapshot();

@@ -195,6 +195,7 @@ void Tenancy::take(SavePlan& plan, const RankConfig& config, uint64_t meeting) {
       return other != own && std::ranges::count(earlier, other) == 0;
     };
     if (std::ranges::none_of(tenants_of(series), is_new)) {
+      mark_number(series, std::max(newest_published(series), highest_marked(series)));
       oust_others(series, claims, own);
       plan.tenant = own;
       return;

@@ -299,10 +299,9 @@ Checkpoints::Record Checkpoints::read_without_broken_steps() {
   return record;
 }
 
-// A reset may have taken parts and left the record. A snapshot does not say if there was one.
+// A reset may have taken parts and left the record.
 bool Checkpoints::is_readable(const SavedStep& step) {
-  const bool is_in_doubt =
-      client_.is_snapshot() || (client_.is_read_only() && step.losses != client_.crew()->losses());
+  const bool is_in_doubt = client_.is_read_only() && step.losses != client_.crew()->losses();
   return !is_in_doubt || series_.has_all_parts(step);
 }
 

@@ -44,6 +44,12 @@ std::vector<uint64_t> LedgerPages::pages_that_may_have_failures() {
 }
 
 std::vector<uint64_t> LedgerPages::failed() {
+  std::vector<uint64_t> tasks = failed_of_known();
+  check_total();
+  return tasks;
+}
+
+std::vector<uint64_t> LedgerPages::failed_of_known() {
   std::vector<uint64_t> tasks;
   if (!retirement().is_final()) {
     read_pages(pages_that_may_have_failures(), [&](uint64_t number, const TaskPage& page) {
@@ -76,6 +82,7 @@ uint64_t LedgerPages::retry_failed() {
       }
       count += is_put_back ? 1 : 0;
     }
+    check_total();
   } catch (const CallFailed& failure) {
     if (count > 0) throw_after_write(failure);
     throw;

@@ -46,9 +46,7 @@ uint64_t LedgerPages::copies() const {
                     kMostHeaderCopies);
 }
 
-uint64_t LedgerPages::last_reset() const {
-  return client_.is_snapshot() ? 0 : client_.crew()->last_reset();
-}
+uint64_t LedgerPages::last_reset() const { return client_.crew()->last_reset(); }
 
 Value LedgerPages::as_copy(Header header) const {
   header.stood_after = had_header_after_;
@@ -175,7 +173,7 @@ std::optional<LedgerPages::Header> LedgerPages::find_copy(Client& client, const 
   const auto take = [&](size_t, Outcome&& got) {
     const std::optional<Header> copy = copy_in(got);
     if (!copy || copy->stood_after == Header::kUnconfirmed) return;
-    was_erased |= !client.is_snapshot() && copy->stood_after == client.crew()->last_reset();
+    was_erased |= copy->stood_after == client.crew()->last_reset();
     if (!found) found = copy;
     if (was_erased) found.reset();
   };

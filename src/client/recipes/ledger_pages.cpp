@@ -90,6 +90,7 @@ LedgerPages::Header LedgerPages::agree_on_shape(Client& client, const std::strin
   } else if (shape.page_tasks == 0) {
     shape = find_copy(client, name).value_or(Header{});
     if (shape.page_tasks == 0) {
+      check_never_retired(*client.crew(), name);
       throw std::invalid_argument(fmt::format("the snapshot has no ledger {:?}", name));
     }
   }
@@ -199,8 +200,22 @@ LedgerPages::Extent LedgerPages::note_extent(int64_t counter, Version version) {
   return extent;
 }
 
+bool LedgerPages::may_have_lost_tasks() const {
+  return grows() && last_reset() != shape_.grows_since;
+}
+
 void LedgerPages::check_no_task_lost() const {
-  if (!grows() || client_.is_snapshot() || last_reset() == shape_.grows_since) return;
+  if (may_have_lost_tasks()) throw_lost_tasks();
+}
+
+// The counts of a ledger that was retired before the reset still stand.
+void LedgerPages::check_total() {
+  if (!may_have_lost_tasks()) return;
+  const Retirement retired = retirement();
+  if (!retired.is_final() || retired.has_lost_tasks) throw_lost_tasks();
+}
+
+void LedgerPages::throw_lost_tasks() const {
   throw CallFailed(
       {.status = Status::kUnavailable, .is_lost = true},
       fmt::format("`recover --reset-lost` may have erased tasks that were added to the "
@@ -265,6 +280,7 @@ LedgerPages::Retirement LedgerPages::retirement() {
     if (!from.finished_when_retired) return;
     found.is_sealed = true;
     found.finished = from.finished_when_retired;
+    found.has_lost_tasks = from.grows_since == kHadLostTasks;
     found.failed = from.failed_when_retired;
     found.passed_on = from.passed_on_when_retired;
   };
@@ -297,10 +313,7 @@ bool LedgerPages::is_sealed(uint64_t number) {
   return false;
 }
 
-// A snapshot does not say whether its job had a reset, so its reader trusts no summary.
-uint64_t LedgerPages::losses() const {
-  return client_.is_snapshot() ? UINT64_MAX : client_.crew()->losses();
-}
+uint64_t LedgerPages::losses() const { return client_.crew()->losses(); }
 
 SharedRecord<LedgerPages::Header> LedgerPages::header() const {
   return {client_, hidden_key(name_, "ledger")};
@@ -377,6 +390,12 @@ void LedgerPages::throw_retired() const {
 }
 
 uint64_t LedgerPages::progress() {
+  const uint64_t finished = finished_of_known();
+  check_total();
+  return finished;
+}
+
+uint64_t LedgerPages::finished_of_known() {
   while (true) {
     const uint64_t before = losses();
     const uint64_t finished = count_finished(before);

@@ -121,6 +121,7 @@ class LedgerPages {
     bool is_sealed = false;
     std::optional<uint64_t> finished;
     bool has_lost_count = false;  // The seals are of a release that kept no copies.
+    bool has_lost_tasks = false;  // It grew, and was retired after a reset.
     std::vector<uint64_t> failed;
     std::vector<uint64_t> passed_on;
 
@@ -133,6 +134,8 @@ class LedgerPages {
     HOLDFAST_FIELDS(pages)
   };
 
+  // Takes the place of Header::grows_since when the counts are stored, if they may be short.
+  static constexpr uint64_t kHadLostTasks = UINT64_MAX;
   static constexpr std::string_view kSeatFolder = "seat/";
   static constexpr std::string_view kResultFolder = "result/";
   // So many seals keep a copy of the header, as a reset that took all would leave a new ledger.
@@ -147,6 +150,13 @@ class LedgerPages {
   std::vector<Value> results_of(std::span<const NumberedSlot> finished);
   [[nodiscard]] SharedRecord<FailureIndex> failure_index() const;
   std::vector<uint64_t> pages_that_may_have_failures();
+  // Like progress and failed, but of the tasks that a reset has left.
+  uint64_t finished_of_known();
+  std::vector<uint64_t> failed_of_known();
+  [[nodiscard]] bool may_have_lost_tasks() const;
+  [[noreturn]] void throw_lost_tasks() const;
+  // For a total over all tasks, once it has been taken.
+  void check_total();
   void read_pages(std::span<const uint64_t> numbers,
                   absl::FunctionRef<void(uint64_t number, const TaskPage&)> visit);
   // Until it is retired, some keys that never change keep copies of the header. They spare the

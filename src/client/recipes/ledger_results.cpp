@@ -34,6 +34,7 @@ RecordBatch LedgerPages::results(int64_t first, int64_t end) {
   batch.next = static_cast<int64_t>(
       std::min({static_cast<uint64_t>(end), tasks, page_limit * page_tasks()}));
   std::vector<NumberedSlot> finished = settled_among(first, batch.next);
+  check_no_task_lost();  // A reset meanwhile may have emptied pages.
   std::erase_if(finished, [](const NumberedSlot& each) { return each.slot.has_failed(); });
 
   // No page says how large its results are. So each step reads at most as many as all before it,

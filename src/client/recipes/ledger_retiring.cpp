@@ -39,8 +39,9 @@ void LedgerPages::seal(bool& has_changed) {
     std::vector<uint64_t> numbers = numbers_behind(prefix_, keys);
     std::erase_if(numbers, [&](uint64_t each) { return !std::ranges::binary_search(open, each); });
     close(std::move(numbers), has_changed);
-    known.finished = progress();
-    known.failed = failed();
+    known.finished = finished_of_known();
+    known.failed = failed_of_known();
+    known.has_lost_tasks = may_have_lost_tasks();
   }
   SharedRecord<Header> record = header();
   record.read();
@@ -49,6 +50,7 @@ void LedgerPages::seal(bool& has_changed) {
     if (state.finished_when_retired) return false;
     state = shape_;  // A reset may have taken it.
     state.is_over = true;
+    if (known.has_lost_tasks) state.grows_since = kHadLostTasks;
     state.finished_when_retired = known.finished;
     state.failed_when_retired = known.failed;
     state.passed_on_when_retired = known.passed_on;

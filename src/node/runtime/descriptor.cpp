@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -110,12 +111,14 @@ int open_at(int directory, const char* name, int flags) {
   return static_cast<int>(TEMP_FAILURE_RETRY(openat(directory, name, flags | O_CLOEXEC, 0666)));
 }
 
-// O_NONBLOCK keeps a FIFO from blocking for ever, but it must not outlast the open: on Lustre it
-// makes reads refuse to wait for a lock. And it refuses a file on which somebody has a lease.
+// O_NONBLOCK keeps a FIFO or a device from blocking for ever. A regular file must lose it: on
+// Lustre it makes reads refuse to wait for a lock. And it refuses a file on which somebody has a
+// lease.
 int open_to_read(int directory, const char* name) {
   const int opened = open_at(directory, name, O_RDONLY | O_NONBLOCK);
   if (opened < 0) return errno == EWOULDBLOCK ? open_at(directory, name, O_RDONLY) : opened;
-  fcntl(opened, F_SETFL, 0);
+  struct stat status {};
+  if (fstat(opened, &status) == 0 && S_ISREG(status.st_mode)) fcntl(opened, F_SETFL, 0);
   return opened;
 }
 

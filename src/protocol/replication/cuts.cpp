@@ -12,12 +12,17 @@ namespace holdfast::core {
 namespace {
 
 constexpr size_t kMaxCuts = 64;
+constexpr size_t kMoreCutsPerKind = 4;
 constexpr Duration kCutLife = seconds(30);  // After the last word from its asker.
 // A writer that is not stuck in an earlier file has read its first page by then.
 constexpr Duration kAwaitFirstRead = kCallDeadline / 2;
 
 CutTerms terms_of(const Request& request) {
   return decode_value<CutTerms>(request.value).value_or(CutTerms{kCutHold});
+}
+
+size_t most_cuts_for(SaveKind kind) {
+  return kMaxCuts + kMoreCutsPerKind * static_cast<size_t>(kind);
 }
 
 }  // namespace
@@ -51,8 +56,8 @@ Outcome Cuts::take(const Request& request, Version last, Time now) {
     return {.version = known->last};
   }
   drop(request.key);
-  if (cuts_.size() >= kMaxCuts) return {Status::kFull};
   const CutTerms terms = terms_of(request);
+  if (cuts_.size() >= most_cuts_for(terms.kind)) return {Status::kFull};
   cuts_.push_back({request.key, request.argument, last, now + kCutLife, now, terms.patience});
   begin_hold(terms.hold, now);
   return {.version = last};
@@ -104,7 +109,7 @@ void Cuts::step_down() {
 }
 
 bool Cuts::await(std::string_view name, Version last, Time now) {
-  if (find(name) == nullptr && cuts_.size() < kMaxCuts) {
+  if (find(name) == nullptr && cuts_.size() < most_cuts_for(SaveKind::kLast)) {
     cuts_.push_back({.name = std::string(name), .last = last, .stage = Stage::kAway});
   }
   keep(name, now);
