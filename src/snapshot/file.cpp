@@ -32,6 +32,10 @@ std::string_view advice_for(std::error_code cause) {
       return "; free some space, or use another file system";
     case EFBIG:
       return "; raise the job's limit on file size (ulimit -f)";
+    case ENOSYS:
+    case EOPNOTSUPP:
+      return "; a mounted object store cannot take a save, so save on an ordinary file system and "
+             "copy the snapshot there";
     default:
       return "";
   }

@@ -167,5 +167,9 @@ class Sixth(Release, Test):
     commit = "3d83c52e"
 
 
+class Seventh(Release, Test):
+    commit = "f119590d"
+
+
 if __name__ == "__main__":
     unittest.main()

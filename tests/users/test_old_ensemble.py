@@ -1,13 +1,14 @@
 """The arrays, checkpoints, barriers and ledgers of an earlier release's snapshot carry on."""
 
 import itertools
+import sys
 import tarfile
 from pathlib import Path
 
 import numpy
 
 import holdfast
-from jobs import JobTest, eventually
+from jobs import JobTest, eventually, run_job
 
 RESUMES = """
 import holdfast
@@ -103,3 +104,58 @@ class SecondFormatOfCheckpoints(OldSample):
         single = store.checkpoints("single", keep=1)
         single.put(single.latest() + 1, 0, [8])
         eventually(lambda: store.status()["data"]["bytes"] < 1 << 20)
+
+
+class SeriesOfSecondFormat(OldSample):
+    """A whole snapshot directory of release 0.7.0, with its claim and shared packs."""
+
+    archive = "series-0.7.0.tar.xz"
+    blocks = {f"block/{n}": b"new" * 70_000 if n == 7 else bytes([n]) * 200_000 for n in range(12)}
+
+    def assert_has_all_words(self, ledger):
+        words = {word for _, word in ledger.results()}
+        self.assertEqual((len(words), ledger.progress(), ledger.failed()), (63, 63, []))
+        self.assertIn(b"abab" + b"a" * 80, words)
+
+    def assert_reads(self, store):
+        self.assertTrue({key: store[key] for key in store.scan("block/")} == self.blocks)
+        large = numpy.repeat(numpy.arange(9, dtype="u1"), 1 << 20)
+        self.assertTrue((store.get_array("large") == large).all())
+        saved = store.checkpoints("model", parts=2, keep=0)
+        self.assertEqual((saved.latest(), saved.get(2, 1).tolist()), (3, [2, 1]))
+        lines = [(n, b"line %d" % n) for n in range(5)]
+        self.assertEqual(list(store.log("log").read()), lines)
+        results = [(n, b"%d " % n * (1 + n % 2 * 50)) for n in range(40)]
+        self.assertEqual(list(store.ledger("fixed", 40).results()), results)
+        self.assert_has_all_words(store.growing_ledger("finished", 1))
+        counts = [store.growing_ledger(name, 1).progress() for name in ("open", "retired")]
+        self.assertEqual(counts, [20, 63])
+
+    def test_it_is_read_with_no_job(self):
+        self.assert_reads(holdfast.open_snapshot(self.sample))
+
+    def test_a_job_resumes_from_it(self):
+        store = self.restore()
+        self.assert_reads(store)
+        ledger = store.growing_ledger("open", 1)
+        for task in ledger:
+            word = task.payload
+            more = [word + b"a" * (1 if len(word) < 4 else 80), word + b"b"]
+            task.finish(word, more=more if len(word) < 5 else [])
+        self.assert_has_all_words(ledger)
+        store.barrier("resumed")
+
+    def test_a_job_carries_the_series_on_and_keeps_the_archive_in_it(self):
+        env = {"HOLDFAST_SNAPSHOT_DIR": self.sample, "HOLDFAST_RESTORE": self.sample}
+        for _ in range(2):
+            run_job(sys.executable, "-c", RESUMES, nodes=2, env=env)
+        names = sorted(path.name for path in self.sample.glob("snapshot-*"))
+        self.assertEqual(names, ["snapshot-000003", "snapshot-000004", "snapshot-1.partial-blocks"])
+        self.assert_reads(holdfast.open_snapshot(self.sample))
+        archive = holdfast.open_snapshot(self.sample / names[-1])
+        self.assertEqual(archive["block/11"], self.blocks["block/11"])
+
+    def test_only_a_ledger_from_before_a_reset_is_lost(self):
+        saved = holdfast.open_snapshot(self.scratch / "after-reset")
+        self.assert_has_all_words(saved.growing_ledger("after", 1))
+        self.assertRaises(holdfast.Lost, saved.growing_ledger("before", 1).progress)

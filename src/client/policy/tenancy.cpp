@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <thread>
@@ -114,6 +116,27 @@ void stake(const fs::path& claim, const Tenant& tenant,
   }
 }
 
+// Where all may make names, as in /tmp, a stranger can make the directory first, and may then
+// rename or replace its snapshots. A colleague's has a group of this user. The claim shows which
+// user this is, as a file server may map it to another.
+void refuse_strangers_series(const fs::path& series, const fs::path& claim) {
+  struct stat own {};
+  struct stat folder {};
+  struct stat parent {};
+  if (stat(claim.c_str(), &own) != 0 || stat(series.c_str(), &folder) != 0 ||
+      stat((series / "..").c_str(), &parent) != 0 || (parent.st_mode & S_IWOTH) == 0 ||
+      folder.st_uid == own.st_uid || folder.st_uid == 0 || folder.st_uid == parent.st_uid ||
+      folder.st_gid == getegid() || group_member(folder.st_gid) != 0) {
+    return;
+  }
+  discard_snapshot(claim);
+  throw SnapshotError(fmt::format(
+      "HOLDFAST_SNAPSHOT_DIR is {}, which belongs to user {} and to no group of yours, and any "
+      "user "
+      "could have made it there; name a directory of your own, or of a group that you are in",
+      quoted_path(series), folder.st_uid));
+}
+
 }  // namespace
 
 std::vector<Tenant> tenants_of(const fs::path& series) {
@@ -190,6 +213,7 @@ void Tenancy::take(SavePlan& plan, const RankConfig& config, uint64_t meeting) {
     refuse_if_being_closed(series);
     claim_ = series / name;
     stake(claim_, own, list_claims);
+    refuse_strangers_series(series, claim_);
     const std::vector<fs::path> claims = list_claims();
     const auto is_new = [&](const Tenant& other) {
       return other != own && std::ranges::count(earlier, other) == 0;

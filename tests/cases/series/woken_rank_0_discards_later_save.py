@@ -1,6 +1,5 @@
 """Rank 0 hangs after its claim. It wakes during a later store's save, and discards what that wrote."""
 
-# Expected to fail: bug 4700.
 # In the control it hangs before it looks at the meeting.
 
 from pathlib import Path

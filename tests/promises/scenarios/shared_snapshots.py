@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import shutil
 import threading
 import time
+from collections.abc import Container
 from pathlib import Path
 
 from cables import Cables
@@ -46,9 +48,11 @@ def _strike(trial: Trial, cables: Cables, fault: str) -> list[int]:
     return crash(job, nodes) if fault == "crash" else []
 
 
-def _count_packs(trial: Trial, snapshot: Path) -> None:
+def _count_packs(trial: Trial, snapshot: Path, earlier: Container[int] = ()) -> None:
+    """`earlier` has the inodes of the packs of snapshots that may have been removed."""
     for pack in (path.stat() for path in snapshot.glob("*.blocks")):
-        trial.reached["packs shared" if pack.st_nlink > 1 else "packs written"] += 1
+        is_shared = pack.st_nlink > 1 or pack.st_ino in earlier
+        trial.reached["packs shared" if is_shared else "packs written"] += 1
 
 
 def _damage(trial: Trial, snapshot: Path) -> None:
@@ -134,6 +138,8 @@ class Arrivals(threading.Thread):
         super().__init__(daemon=True)
         self.folder, self.stop = folder, threading.Event()
         self.before: dict[Path, float] = {}
+        self.packs: dict[Path, list[int]] = {}  # Of the last few. Open, so no inode is reused.
+        self.lock = threading.Lock()
         self.start()
 
     def run(self) -> None:
@@ -141,8 +147,23 @@ class Arrivals(threading.Thread):
         while not self.stop.wait(0.02):
             now = time.monotonic()
             for path in _series(self.folder):
-                self.before.setdefault(path, last)
+                if path not in self.before:
+                    self.hold_packs(path)
+                    self.before[path] = last
             last = now
+
+    def hold_packs(self, snapshot: Path) -> None:
+        with self.lock, contextlib.suppress(FileNotFoundError):
+            for old in sorted(self.packs)[:-2]:
+                for pack in self.packs.pop(old):
+                    os.close(pack)
+            held = self.packs[snapshot] = []
+            held.extend(os.open(pack, os.O_PATH) for pack in snapshot.glob("*.blocks"))
+
+    def packs_before(self, snapshot: Path) -> set[int]:
+        with self.lock:
+            earlier = [packs for path, packs in self.packs.items() if path < snapshot]
+            return {os.fstat(pack).st_ino for packs in earlier for pack in packs}
 
     def await_more(self, count: int) -> None:
         wanted, deadline = len(self.before) + count, time.monotonic() + 60
@@ -183,7 +204,8 @@ def shared_series(trial: Trial) -> None:
             # A job begins a save only after the one before it has appeared.
             newest = _series(folder)[-1]
             begin = max(when for path, when in dict(arrivals.before).items() if path < newest)
-        _count_packs(trial, _series(folder)[-1])
+        newest = _series(folder)[-1]
+        _count_packs(trial, newest, arrivals.packs_before(newest))
         shape = with_settings(trial.dice.choice(SHAPES), **saving)
         _resume(trial, shape, begin, time.monotonic())
     arrivals.stop.set()
