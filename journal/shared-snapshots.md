@@ -7,6 +7,8 @@ A get from a snapshot read a whole range's file, and a scan or a get of an absen
 
 ## The rules
 
+The choice of the base, the checks of a link and the hasty save's sharing [have changed since](saves-trust-no-name.md).
+
 | Rule | Where |
 |---|---|
 | A page of a cut only lists its blocks. The writer asks for each that it lacks, and gets the gathered value itself | `wire/listed_block`, `Op::kExportBlock` |
@@ -121,8 +123,6 @@ That gives up a real gain, as a save of 1% would end in time far more often. Pub
 
 ## Still weak
 
-- The snapshots that a series keeps are no longer separate copies. Damage to a pack after the last save that read it back can break them all.
-- A save that finds a damaged block does not report that older snapshots have it.
 - A dead writer's unfinished pack is lost, as is a file that was finished since the asker's last poll. They take room until the save ends. If the asker dies, all of its save's work is lost.
 - A writer's index, about 5 MiB and 200 bytes for each block, is outside the memory account, as its pages were.
 - Values of up to 128 KiB are written every time.

@@ -1,6 +1,6 @@
 # After a requeue, a store that was opened before the job's loaded its snapshot, and pruned it
 
-Rank: 1. Status: fixed. Tests: `cases.series.first_store_prunes_jobs_snapshot`, `Requeue.StoresBeforeAndAfterTheJobsStartAsInTheFirstRun` and the five after it.
+Rank: 1. Status: fixed. Tests: `cases.series.first_store_prunes_jobs_snapshot`, `cases.series.wrapped_first_store_prunes_jobs_snapshot`, `Requeue.StoresBeforeAndAfterTheJobsStartAsInTheFirstRun` and the five after it.
 
 **Found by** a model that [tried ordinary batch scripts](../series.md#tried-from-outside) on this release and the last. Both had it.
 
@@ -13,4 +13,5 @@ Once it had saved twice, the job's snapshots were gone, and the job's `open` fai
 
 **Rejected.** Making every store outside `HOLDFAST_DIR` private. A program that always passes `dir` would no longer save.
 
-**Not covered.** A container that hides `launch`'s variables, and [a chain](1851-first-store-prunes-chains-snapshot.md).
+**Behind a wrapper** that hides `launch`'s variables, the first store still pruned that snapshot in release 0.7.0. Now a store that cannot show that it is a main one spares the newest snapshot of its batch job's main store.
+That may keep one snapshot more than was asked for. Such a store still begins with what `HOLDFAST_RESTORE` names, as that is all that it is told. [A chain](1851-first-store-prunes-chains-snapshot.md) has a fix of its own.

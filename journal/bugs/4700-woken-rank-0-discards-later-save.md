@@ -1,6 +1,6 @@
 # A rank 0 that woke in its start discards the save that a later store is writing
 
-Rank: 3. Status: open. Tests: `cases.series.woken_rank_0_discards_later_save`.
+Rank: 3. Status: fixed. Tests: `cases.series.woken_rank_0_discards_later_save`, `snapshot.Series.AStartDiscardsTheSaveThatAnOustedStoreBeganAfterTheClaimsWereListed`.
 
 **Found by** a model testing the fix of [bug 4600](4600-woken-rank-0-launches-on-what-it-knew.md), whose author suspected it.
 
@@ -9,4 +9,4 @@ The store writes its last save again, and `close` succeeds. The saver was stoppe
 
 **Cause.** `oust_others` ends only claims that were listed before the look at the meeting, but it lists the partial snapshots after that.
 
-**Not tried.** List those with the claims.
+**Fix.** It spares a save whose claim exists and was not listed. Listing the saves with the claims would [break the fence](../saves-trust-no-name.md#a-woken-rank-0).
