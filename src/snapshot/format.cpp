@@ -30,6 +30,13 @@ struct FirstManifest {
   HOLDFAST_FIELDS(generation, parts)
 };
 
+// The file `reset`, if `reset-ranges` belongs beside it. Otherwise it has only the first field.
+struct ListedReset {
+  uint64_t last = 0;
+  uint64_t job_sizes = 0;
+  HOLDFAST_FIELDS(last, job_sizes)
+};
+
 // Leaves the restored job half of the generations that a version can hold.
 constexpr uint32_t kMaxGeneration = uint32_t{1} << (63 - kSequenceBits);
 
@@ -189,26 +196,48 @@ void write_interrupted(const fs::path& directory, uint64_t working_ranks) {
   write_record(directory / kInterruptedName, working_ranks);
 }
 
+std::optional<uint64_t> read_time(const fs::path& directory) {
+  return record_if_readable<uint64_t>(directory / kTimeName);
+}
+
+void write_time(const fs::path& directory) {
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  write_record(directory / kTimeName, static_cast<uint64_t>(now / std::chrono::microseconds(1)));
+}
+
 uint64_t read_last_reset(const fs::path& directory, const SnapshotManifest& manifest) {
   if (manifest.generation.value < kLeastGenerationOfReset) return 0;
+  if (const auto listed = record_if_readable<ListedReset>(directory / kResetName)) {
+    return listed->last;
+  }
   return record_if_readable<uint64_t>(directory / kResetName).value_or(1);
 }
 
-void write_last_reset(const fs::path& directory, uint64_t last_reset) {
-  write_record(directory / kResetName, last_reset);
-}
-
-std::vector<ResetRanges> read_reset_ranges(const fs::path& directory) {
+std::vector<ResetRanges> read_reset_ranges(const fs::path& directory,
+                                           const SnapshotManifest& manifest) {
   using List = std::vector<ResetRanges>;
   const fs::path path = directory / kResetRangesName;
-  List reset = record_if_present<List>(path).value_or(List{});
-  if (!std::ranges::all_of(reset, is_possible))
+  if (std::optional<List> reset = record_if_present<List>(path)) {
+    if (std::ranges::all_of(*reset, is_possible)) return *std::move(reset);
     refuse_as_damaged(path, "it lists an impossible range");
-  return reset;
+  }
+  if (manifest.generation.value < kLeastGenerationOfReset || !manifest.parts.front().has_index()) {
+    return {};
+  }
+  // The manifest lists neither file, but format 2 has always had the first.
+  File file(directory / kResetName, File::Mode::kRead);
+  if (record_if_readable<ListedReset>(file.path())) {
+    throw BrokenSnapshot(quoted_path(path) + " is missing");
+  }
+  read_record<uint64_t>(file, read_preamble(file, kLabelFormat, kLabelFormat));
+  return {};
 }
 
-void write_reset_ranges(const fs::path& directory, const std::vector<ResetRanges>& reset) {
-  write_record(directory / kResetRangesName, reset);
+void write_resets(const fs::path& directory, uint64_t last_reset,
+                  const std::vector<ResetRanges>& ranges) {
+  if (ranges.empty()) return write_record(directory / kResetName, last_reset);
+  write_record(directory / kResetName, ListedReset{last_reset, ranges.size()});
+  write_record(directory / kResetRangesName, ranges);
 }
 
 }  // namespace holdfast::core

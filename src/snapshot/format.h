@@ -23,6 +23,7 @@ inline constexpr std::string_view kLeaversName = "leavers";
 inline constexpr std::string_view kResetName = "reset";
 inline constexpr std::string_view kResetRangesName = "reset-ranges";
 inline constexpr std::string_view kInterruptedName = "interrupted";
+inline constexpr std::string_view kTimeName = "time";
 
 // A file of blocks, which several snapshots may share.
 struct SnapshotPack {
@@ -98,13 +99,17 @@ void write_leavers(const std::filesystem::path& directory, const std::vector<Mem
 bool was_interrupted(const std::filesystem::path& directory);
 void write_interrupted(const std::filesystem::path& directory, uint64_t working_ranks);
 
+// When its save began, in microseconds since 1970. Unlike a file's date, a copy keeps it.
+std::optional<uint64_t> read_time(const std::filesystem::path& directory);  // If it can be read.
+void write_time(const std::filesystem::path& directory);
+
 // Resets::last of the job that saved it. If that is unknown, a value that no reset has.
 uint64_t read_last_reset(const std::filesystem::path& directory, const SnapshotManifest& manifest);
-void write_last_reset(const std::filesystem::path& directory, uint64_t last_reset);
-
-// None if its data has had no reset, or if an earlier release saved it.
-std::vector<ResetRanges> read_reset_ranges(const std::filesystem::path& directory);
-void write_reset_ranges(const std::filesystem::path& directory,
-                        const std::vector<ResetRanges>& reset);
+// None if its data has had no reset, or if an earlier release saved it. Throws BrokenSnapshot if
+// the other files show that the list is missing.
+std::vector<ResetRanges> read_reset_ranges(const std::filesystem::path& directory,
+                                           const SnapshotManifest& manifest);
+void write_resets(const std::filesystem::path& directory, uint64_t last_reset,
+                  const std::vector<ResetRanges>& ranges);
 
 }  // namespace holdfast::core

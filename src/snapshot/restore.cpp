@@ -248,7 +248,7 @@ Restore::Restore(std::string path) : path_(std::move(path)) {
   try {
     manifest_ = read_manifest(path_);
     last_reset_ = read_last_reset(path_, manifest_);
-    reset_ranges_ = read_reset_ranges(path_);
+    reset_ranges_ = read_reset_ranges(path_, manifest_);
   } catch (const SnapshotError& error) {
     is_unreadable_ = dynamic_cast<const BrokenSnapshot*>(&error) == nullptr;
     problem_ = fmt::format("HOLDFAST_RESTORE names no usable snapshot: {}", error.what());

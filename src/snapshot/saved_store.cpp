@@ -25,9 +25,10 @@ namespace {
 constexpr size_t kKeysPerScanPage = 4096;
 
 // Keys can be read without this record, so damage to it only makes each absence doubtful.
-std::vector<ResetRanges> reset_ranges_or_all(const std::filesystem::path& directory) {
+std::vector<ResetRanges> reset_ranges_or_all(const std::filesystem::path& directory,
+                                             const SnapshotManifest& manifest) {
   try {
-    return read_reset_ranges(directory);
+    return read_reset_ranges(directory, manifest);
   } catch (const SnapshotError&) {
     return {{.job_size = 1, .ranges = {RangeId{}}}};
   }
@@ -39,7 +40,7 @@ CrewNews crew_of_snapshot(const std::filesystem::path& directory,
   CrewNews news{.crew = {.copies = 1, .domains = 1}, .stretches = {Stretch{}}};
   news.crew.size = manifest.parts.size();
   news.crew.resets.last = read_last_reset(directory, manifest);
-  news.crew.reset_ranges = reset_ranges_or_all(directory);
+  news.crew.reset_ranges = reset_ranges_or_all(directory, manifest);
   // That number is not stored, so after a reset no summary is trusted. Nor is one of format 1,
   // whose releases could leave a record without its keys.
   const bool is_in_doubt = news.crew.resets.last != 0 || !manifest.parts.front().has_index();

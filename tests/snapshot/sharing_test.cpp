@@ -225,8 +225,9 @@ TEST_F(Sharing, ACopyOfAnyKindIsLeftAlone) {
   save("first");
   fs::copy(root / "first", root / "copy");
   fs::create_directory(root / "view");
-  fs::copy(root / "first", root / "view",
-           fs::copy_options::recursive | fs::copy_options::create_symlinks);
+  for (const fs::path& file : fs::directory_iterator(root / "first")) {
+    create_symlink(file, root / "view" / file.filename());
+  }
   EXPECT_EQ(save("second"), 0);
   EXPECT_EQ(hard_link_count(a_pack_of("copy")), 1);
   for (const char* name : {"first", "view"}) fs::remove_all(root / name);

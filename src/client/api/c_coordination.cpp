@@ -175,7 +175,7 @@ holdfast_result holdfast_ledger_progress(holdfast_ledger* ledger) {
 holdfast_result holdfast_ledger_failed(holdfast_ledger* ledger, int64_t* indices, size_t capacity) {
   return guarded([&] {
     const std::span<int64_t> room = required(indices, capacity, "the array of indices");
-    const std::vector<uint64_t> failed = usable(ledger).ledger.pages().failed();
+    const std::vector<uint64_t> failed = usable(ledger).ledger.pages().all_failed();
     std::copy_n(failed.begin(), std::min(failed.size(), room.size()), room.begin());
     return result_with_size(failed.size());
   });

@@ -43,13 +43,13 @@ std::vector<uint64_t> LedgerPages::pages_that_may_have_failures() {
   return losses() == 0 ? std::move(listed) : unmarked(losses());
 }
 
-std::vector<uint64_t> LedgerPages::failed() {
-  std::vector<uint64_t> tasks = failed_of_known();
+std::vector<uint64_t> LedgerPages::all_failed() {
+  std::vector<uint64_t> tasks = failed();
   check_total();
   return tasks;
 }
 
-std::vector<uint64_t> LedgerPages::failed_of_known() {
+std::vector<uint64_t> LedgerPages::failed() {
   std::vector<uint64_t> tasks;
   if (!retirement().is_final()) {
     read_pages(pages_that_may_have_failures(), [&](uint64_t number, const TaskPage& page) {
@@ -67,7 +67,7 @@ std::vector<uint64_t> LedgerPages::failed_of_known() {
 uint64_t LedgerPages::retry_failed() {
   uint64_t count = 0;
   try {
-    for (const uint64_t task : failed()) {
+    for (const uint64_t task : all_failed()) {
       Page record = page(task / page_tasks());
       const size_t place = task % page_tasks();
       record.read();

@@ -136,6 +136,7 @@ LedgerPages::Header LedgerPages::make_header(Client& client, const std::string& 
     if (copy && sizes.size() > 1) throw_missing(fmt::format("the count of the ledger {:?}", name));
     if (!copy && sizes.empty()) check_never_retired(*client.crew(), name);
     if (copy || sizes.size() == 1) made.id = 0;
+    if (made.id != 0) made.stood_after = client.crew()->last_reset();
     if (sizes.size() == 1) made.page_tasks = sizes[0];
   }
   made.seals = std::clamp<uint64_t>(tasks / made.page_tasks / kPagesPerSeal,

@@ -108,8 +108,9 @@ class LedgerPages {
 
   // Writes `next` with the task as failed, unless the page has changed.
   void set_aside(uint64_t task, Page& page, TaskPage next, std::string_view reason);
-  std::vector<uint64_t> failed();  // Sorted.
-  uint64_t retry_failed();         // Returns how many this call has put back.
+  std::vector<uint64_t> failed();      // Sorted. Of the tasks that a reset has left.
+  std::vector<uint64_t> all_failed();  // The same, but it throws if some may be gone.
+  uint64_t retry_failed();             // Returns how many this call has put back.
   // Nothing while any task may still be finished.
   std::optional<FailedEnd> find_failed_end(uint64_t losses);
   bool still_holds(const FailedEnd& end);
@@ -147,12 +148,12 @@ class LedgerPages {
   };
 
   std::vector<NumberedSlot> settled_among(int64_t first, int64_t end);  // Finished or failed.
+  void check_no_result_lost(std::span<const NumberedSlot> settled, int64_t first,
+                            int64_t end) const;
   std::vector<Value> results_of(std::span<const NumberedSlot> finished);
   [[nodiscard]] SharedRecord<FailureIndex> failure_index() const;
   std::vector<uint64_t> pages_that_may_have_failures();
-  // Like progress and failed, but of the tasks that a reset has left.
-  uint64_t finished_of_known();
-  std::vector<uint64_t> failed_of_known();
+  uint64_t finished_of_known();  // Like progress, but of the tasks that a reset has left.
   [[nodiscard]] bool may_have_lost_tasks() const;
   [[noreturn]] void throw_lost_tasks() const;
   // For a total over all tasks, once it has been taken.

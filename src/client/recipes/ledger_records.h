@@ -154,8 +154,10 @@ struct LedgerHeader {
   std::vector<uint64_t> failed_when_retired;
   uint64_t id = 0;  // Random, to tell it from an erased ledger of the same name.
   std::vector<uint64_t> passed_on_when_retired;  // See LedgerPages::note_passed_on.
-  uint64_t stood_after = 0;  // In a copy: a Crew::last_reset that had not taken the header.
-  bool has_copies = false;   // Enough are confirmed.
+  // A Crew::last_reset that had not taken the header. In the header itself it is the last only if
+  // the ledger was begun after that.
+  uint64_t stood_after = 0;
+  bool has_copies = false;  // Enough are confirmed.
   // Only of a ledger that grows, which begins with `tasks`: Crew::last_reset when it was made.
   std::optional<uint64_t> grows_since;
 

@@ -1,4 +1,5 @@
 // Reading the results of a ledger's tasks.
+#include <algorithm>
 #include <numeric>
 
 #include "client/recipes/ledger_pages.h"
@@ -75,7 +76,26 @@ std::vector<LedgerPages::NumberedSlot> LedgerPages::settled_among(int64_t first,
   // Retiring writes every seal before it erases a page, so one seal speaks for all.
   if (unused && is_sealed(*unused)) throw_retired();
   if (unused) check_not_erased();
+  check_no_result_lost(settled, first, end);
   return settled;
+}
+
+// A page that a reset took looks unused, and so do its tasks until they are finished once more.
+void LedgerPages::check_no_result_lost(std::span<const NumberedSlot> settled, int64_t first,
+                                       int64_t end) const {
+  const CrewPtr crew = client_.crew();
+  if (grows() || crew->last_reset() == 0 || crew->last_reset() == shape_.stood_after) return;
+  for (int64_t task = first; task < end; ++task) {
+    if (std::ranges::binary_search(settled, task, {}, &NumberedSlot::task) ||
+        !crew->was_reset(page(task / page_tasks()).key())) {
+      continue;
+    }
+    throw CallFailed(
+        {.status = Status::kUnavailable, .is_lost = true},
+        fmt::format("`recover --reset-lost` may have erased the result of task {} of "
+                    "the ledger {:?}; finish the ledger's tasks again, and then read it",
+                    task, name_));
+  }
 }
 
 std::vector<Value> LedgerPages::results_of(std::span<const NumberedSlot> finished) {

@@ -40,7 +40,7 @@ void LedgerPages::seal(bool& has_changed) {
     std::erase_if(numbers, [&](uint64_t each) { return !std::ranges::binary_search(open, each); });
     close(std::move(numbers), has_changed);
     known.finished = finished_of_known();
-    known.failed = failed_of_known();
+    known.failed = failed();
     known.has_lost_tasks = may_have_lost_tasks();
   }
   SharedRecord<Header> record = header();
