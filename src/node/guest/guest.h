@@ -83,7 +83,8 @@ class Guest final : public Machine {
     explicit Thin(const ThinBeat& first) : beat(first) {}
 
     ThinBeat beat;
-    bool beats = false;  // From its Op::kJoin on.
+    std::function<void()> on_restoring;  // As in ThinPlace.
+    bool beats = false;                  // From its Op::kJoin on.
     std::optional<CallId> join;
     std::vector<CallId> endings;  // Closes and leaves.
     Time beat_at;
@@ -91,6 +92,7 @@ class Guest final : public Machine {
     Time leaves_at = kNever;
     Time tries_mates_until = kNever;
     std::vector<Contact> mates;
+    std::vector<Contact> contacts;  // As a gateway last gave them.
     Time reads_record_at;
     Duration late_after = kLateEcho;  // It grows with each false alarm.
     Duration awaiting_for{};          // Between beats, while it awaits a view.
@@ -99,8 +101,10 @@ class Guest final : public Machine {
   };
 
   void await_job(const GuestConfig& config, Time deadline);
+  void find_home_gateway(const GuestConfig& config, Time deadline);
   void move_home(const GuestConfig& config);
   void find_first_gateway(const GuestConfig& config, Time deadline);
+  [[nodiscard]] bool has_search_ended() const;
   void narrow_to(Rank rank, const GuestConfig& config);
   void search();
   void review_search();
@@ -152,6 +156,7 @@ class Guest final : public Machine {
   }
   static bool is_long_wait(const Call& call);
   GuestLine& line(bool is_large) { return is_large ? large_ : small_; }
+  void settle_old_tickets();
   void serve(GuestLine& served);
   [[nodiscard]] bool is_late(const Pending& pending, const GuestLine& served) const;
   bool dispatch(CallId id, GuestLine& served);

@@ -160,9 +160,11 @@ bool Writes::predates_reset(const Request& request) const {
 
 KeyState Writes::state_of(std::string_view key, Op op) const {
   const auto state = [&](Version version, size_t size, const auto& value) -> KeyState {
-    if ((op != Op::kAdd && op != Op::kAppend) || size != kCounterBytes) return {version, size};
+    const bool ends_log = op == Op::kErase && is_length_key(key);
+    if ((op != Op::kAdd && op != Op::kAppend && !ends_log) || size != kCounterBytes)
+      return {version, size};
     const Value counter = value();
-    return {version, size, read_counter(counter), /*guard=*/0, !counter.intact()};
+    return {version, size, read_counter(counter), /*guard=*/0, !ends_log && !counter.intact()};
   };
   if (const auto newest = newest_by_key_.find(key); newest != newest_by_key_.end()) {
     const Entry& entry = replica_.at(newest->second);
@@ -288,6 +290,13 @@ PrefixRoom::Write Writes::for_limits(const Request& request, const Entry& entry)
 }
 
 std::optional<WriteResult> Writes::refusal_for(const Request& request, const Entry& entry) const {
+  // A version would run into the next generation's. This leaves room for any offset of the view,
+  // and for the places that refusals take, as a snapshot's cut needs a version too.
+  constexpr Sequence kLastPlace = (Sequence{3} << (kSequenceBits - 2)) - (Sequence{1} << 34);
+  if (entry.effect != Effect::kNone && !is_rewrite(entry.id) &&
+      pipeline_.term().ballot * kVersionsPerBallot + replica_.last() >= kLastPlace) {
+    return WriteResult{.status = Status::kFull, .number = kOutOfVersions};
+  }
   const std::optional<WriteResult> refusal = refusal_of(services_.context, request, entry);
   return refusal || !prefix_room_ ? refusal : prefix_room_->refusal_of(for_limits(request, entry));
 }

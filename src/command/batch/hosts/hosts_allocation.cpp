@@ -2,18 +2,15 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <array>
 #include <csignal>
-#include <thread>
 
 #include "client/config/launch_variables.h"
 #include "client/config/spare_cores.h"
 #include "client/config/topology/text.h"
 #include "command/batch/hosts/agent.h"
 #include "command/batch/hosts/hosts.h"
+#include "command/batch/hosts/inheritance.h"
 #include "command/batch/hosts/runs.h"
-#include "command/batch/save_errands.h"
-#include "command/launcher/job_view.h"
 #include "command/system/say.h"
 #include "node/runtime/address.h"
 
@@ -22,37 +19,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// From the agents' look at the board until the seal, at most. PBS's default gives 10 s in all.
-constexpr core::Duration kLongestWaitForHolds = std::chrono::seconds(4);
-constexpr core::Duration kTimeAfterSignal = std::chrono::seconds(1);
-constexpr core::Duration kLookAtHolds = std::chrono::milliseconds(50);
-
-// Whoever starts a process sets these for it.
-bool is_of_one_host(const std::string& entry) {
-  constexpr auto kStarts = std::to_array<std::string_view>(
-      {"PBS_", "FLUX_", "SSH_", "PMI_", "PMIX_", "PALS_",
-       "HOSTNAME=", "HOST=", "XDG_RUNTIME_DIR=", "CUDA_VISIBLE_DEVICES=", "ROCR_VISIBLE_DEVICES="});
-  // pbs_tmrsh needs the list of hosts, and PBS names it to no task on the first one.
-  if (entry.starts_with("PBS_O_") || entry.starts_with("PBS_NODEFILE=")) return false;
-  return std::ranges::any_of(kStarts,
-                             [&](std::string_view start) { return entry.starts_with(start); });
-}
-
 // NOLINTBEGIN(concurrency-mt-unsafe): no other thread runs yet.
 // Drops what describes an enclosing Slurm job or launch, and returns what holds for all hosts.
 decltype(HostOrders::inherited) take_own_variables() {
   for (const auto& [name, value] : core::changes_to_leave_launch(core::process_environment)) {
     value.empty() ? unsetenv(name.c_str()) : setenv(name.c_str(), value.c_str(), 1);
   }
-  std::vector<std::string> entries;
-  for (char** entry = environ; *entry != nullptr; ++entry) entries.emplace_back(*entry);
   decltype(HostOrders::inherited) variables;
-  for (const std::string& entry : entries) {
-    const size_t equals = entry.find('=');
-    if (entry.starts_with("SLURM_") || entry.starts_with("HOLDFAST_LAUNCH_")) {
-      unsetenv(entry.substr(0, equals).c_str());
-    } else if (!is_of_one_host(entry)) {
-      variables.emplace_back(entry.substr(0, equals), entry.substr(equals + 1));
+  for (const auto& [name, value] : present_variables()) {
+    if (name.starts_with("SLURM_") || name.starts_with("HOLDFAST_LAUNCH_")) {
+      unsetenv(name.c_str());
+    } else if (!is_bound_to_host(name)) {
+      variables.emplace_back(name, value);
     }
   }
   return variables;
@@ -87,9 +65,11 @@ class HostsAllocation final : public Allocation {
   }
 
   [[nodiscard]] core::BatchJob job() const override { return run_->job(); }
-  // The name is the user's own choice, and its folder has counted the runs.
+  // The name is the user's own choice, and its folder has counted the runs. The subjobs of an
+  // array all run one script, and must not take each other for earlier runs.
   [[nodiscard]] JobToken token() const override {
-    return {.text = "job " + orders_.job, .is_of_earlier_run = run_->follows_a_start()};
+    return {.text = "job " + orders_.job + (subjob_.empty() ? "" : " of subjob " + subjob_),
+            .shows_no_earlier_launch = !run_->follows_a_start()};
   }
   [[nodiscard]] NodeShares nodes() const override { return orders_.on_hosts.hosts; }
   [[nodiscard]] std::vector<std::string> gone() const override { return {}; }
@@ -97,8 +77,9 @@ class HostsAllocation final : public Allocation {
   [[nodiscard]] std::string advice_on_refusal() const override {
     if (job().run == 1) return {};
     return fmt::format(
-        ". Each launch with --job {} counts as a requeue; a new submission needs another name",
-        orders_.job);
+        ". Each launch with --job {} counts as a requeue; a new submission needs another name{}",
+        orders_.job,
+        subjob_.empty() ? "" : ", and so does each subjob: put $PBS_ARRAY_INDEX in it");
   }
 
   void prepare(const fs::path& /*directory*/, const std::string& /*run_name*/,
@@ -125,7 +106,9 @@ class HostsAllocation final : public Allocation {
     }
   }
 
-  [[nodiscard]] bool has_start_failed() override { return !failed_hosts().empty(); }
+  [[nodiscard]] bool has_start_failed() override {
+    return !failed_hosts().empty() || board_->is_raised(Noticeboard::kCancelled);
+  }
 
   [[nodiscard]] std::optional<std::vector<std::string>> culprits(
       const std::vector<std::string>& suspects) override {
@@ -149,7 +132,8 @@ class HostsAllocation final : public Allocation {
   [[nodiscard]] std::optional<int> look_for_end(bool has_had_sigterm) override {
     // PBS gives notice only on this host, and kills the others once the script has ended.
     if (has_had_sigterm && orders_.on_hosts.saves_on_sigterm()) {
-      save_and_end();
+      if (board_->raise(Noticeboard::kCancelled))
+        board_->announce("the job is about to be killed, so it is saved and ended");
       return 128 + SIGTERM;
     }
     // If only this host is going down, the job must go on.
@@ -184,45 +168,6 @@ class HostsAllocation final : public Allocation {
  private:
   using Clock = std::chrono::steady_clock;
 
-  // Until each rank is held by its task, is down in the store, or stores nothing.
-  void await_holds(Clock::time_point latest) const {
-    std::set<uint32_t> awaited;
-    const Roster roster = board_->roster().value_or(Roster{});
-    for (const Slot& slot : roster.slots) awaited.insert(slot.ranks.begin(), slot.ranks.end());
-    for (auto next_view = Clock::now() + orders_.period; Clock::now() < latest;
-         std::this_thread::sleep_for(kLookAtHolds)) {
-      while (!awaited.empty() && board_->is_raised(Noticeboard::held_flag(*awaited.begin())))
-        awaited.erase(awaited.begin());
-      if (awaited.empty()) return;
-      if (Clock::now() < next_view) continue;
-      if (const core::ViewPtr view = view_of_job(board_->job_directory())) {
-        for (const core::Rank rank : view->suspended()) awaited.erase(view->number_of(rank));
-        const core::Numbering& numbering = view->numbering();
-        std::erase_if(awaited,
-                      [&](uint32_t rank) { return numbering.is_thin(numbering.in_store(rank)); });
-      }
-      next_view = Clock::now() + orders_.period / 2;
-    }
-    if (awaited.empty()) return;
-    board_->announce(fmt::format("rank {} is not known to be held for the save, which cannot wait",
-                                 *awaited.begin()));
-  }
-
-  // The seal fails the programs' writes, so all tasks must be holding their ranks by then.
-  void save_and_end() const {
-    std::ignore = board_->raise(Noticeboard::kRequeued);
-    if (board_->raise(Noticeboard::kCancelled)) {
-      board_->announce("the job is about to be killed, so it is saved and ended");
-      const auto latest = Clock::now() + orders_.period + kLongestWaitForHolds;
-      await_holds(latest);
-      std::this_thread::sleep_until(std::min(Clock::now() + kTimeAfterSignal, latest));
-      Errand save(hasty_save_command(*board_, orders_));
-      std::ignore = save.await(kTimeToEnd);
-      announce_hasty_save(*board_, save);
-    }
-    std::ignore = board_->raise(Noticeboard::kSaveEnded);
-  }
-
   [[nodiscard]] fs::path output_of(const std::string& host) const {
     return board_->path() / "remote" / host;
   }
@@ -236,6 +181,7 @@ class HostsAllocation final : public Allocation {
   }
 
   Orders& orders_;
+  const std::string subjob_ = core::process_environment("PBS_ARRAY_INDEX");
   std::optional<NamedRun> run_;
   std::optional<Noticeboard> board_;
   std::map<std::string, Process> remotes_;

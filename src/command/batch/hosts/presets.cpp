@@ -11,7 +11,9 @@
 
 #include "client/config/launcher.h"
 #include "client/config/topology/host_lists.h"
+#include "command/batch/dispatch.h"
 #include "command/batch/hosts/commands.h"
+#include "command/batch/hosts/inheritance.h"
 #include "command/system/say.h"
 #include "command/system/shell_words.h"
 
@@ -22,24 +24,26 @@ struct Preset {
   const char* remote = "";
   const char* mpi = "mpiexec --hosts {hosts} --ppn {tasks_per_node} -n {tasks}";
   const char* probe = "";  // If it is not `true` by way of `remote`.
-  bool ends_with_first_host = false;
+  // PBS ends a job over a minute after it has lost its first host, and Flux after 22 s.
+  core::Duration seals_without_first_host{};
 };
 
 Preset preset_of(const std::string& via) {
-  if (via == "pbs") return {.remote = "pbs_tmrsh {host}", .ends_with_first_host = true};
+  if (via == "pbs")
+    return {.remote = "pbs_tmrsh {host}", .seals_without_first_host = std::chrono::seconds(30)};
   if (via == "ssh") return {.remote = "ssh -o BatchMode=yes -o ConnectTimeout=20 {host} {command}"};
   if (via != "flux") return {};
   // Flux kills a job that loses a node, so each agent is a job. A probe must not wait for a core.
+  // By default it hides all GPUs from a job that asks for none, and ends a job 30 s after its first
+  // task.
   return {.remote =
-              "flux run --nodes=1 --ntasks=1 --requires=host:{host} -o cpu-affinity=off -o pmi=off",
-          .mpi = "flux run --nodes={nodes} --ntasks={tasks} --requires=host:{hosts}",
+              "flux run --nodes=1 --ntasks=1 --requires=host:{host} -o cpu-affinity=off "
+              "-o gpu-affinity=off -o pmi=off",
+          .mpi =
+              "flux run --nodes={nodes} --ntasks={tasks} --requires=host:{hosts} "
+              "-o gpu-affinity=off -o exit-timeout=none -o exit-on-error",
           .probe = "flux ping --count=1 {host}",
-          .ends_with_first_host = true};
-}
-
-core::Duration time_since_1970() {
-  return std::chrono::duration_cast<core::Duration>(
-      std::chrono::system_clock::now().time_since_epoch());
+          .seals_without_first_host = std::chrono::seconds(12)};
 }
 
 std::string ask_batch_system(const std::vector<std::string>& command, std::string_view instead) {
@@ -100,6 +104,28 @@ decltype(HostOrders::hosts) hosts_with_tasks(const HostOptions& options) {
   return hosts;
 }
 
+// By the hosts that each member has in the list, so it has as many processes wherever it runs.
+std::vector<uint32_t> tasks_of_members(const decltype(HostOrders::hosts)& hosts,
+                                       const Orders& orders) {
+  std::vector<uint32_t> tasks;
+  auto first = hosts.begin();
+  for (const uint32_t width : share_nodes(hosts.size(), orders.spares, orders.nodes_by_member())) {
+    const uint32_t member = tasks.size();
+    const uint32_t given = orders.programs.at(orders.place_of(member).program).tasks_per_node;
+    const auto other = std::find_if(first, first + width,
+                                    [&](const auto& host) { return host.second != first->second; });
+    if (given == 0 && other != first + width) {
+      throw std::invalid_argument(fmt::format(
+          "member {} would have {} processes on {} and {} on {}; list its hosts equally often, or "
+          "give --tasks-per-node or --per-host",
+          member, first->second, first->first, other->second, other->first));
+    }
+    tasks.push_back(given > 0 ? given : first->second);
+    first += width;
+  }
+  return tasks;
+}
+
 std::vector<std::string> pattern_of(const char* option, const std::string& line,
                                     const char* placeholder) {
   if (absl::StrContains(line, placeholder)) return split_words(line);
@@ -113,19 +139,46 @@ void note_frailty(const Orders& orders, std::string_view lack) {
   say("holdfast: {}\n", lack);
 }
 
-void ask_pbs(const Orders& orders, HostOrders& made) {
-  const std::string id = core::process_environment("PBS_JOBID");
-  const PbsJob job = parse_pbs_job(ask_batch_system({"qstat", "-f", id}, "--time-limit"));
-  if (!job.outlives_nodes) {
-    note_frailty(
-        orders,
-        "PBS will end this job if it loses a node; submit it with -W tolerate_node_failures=all");
-  }
+// A suspension stops the walltime's clock. PBS counts the time used only every two minutes.
+void take_limit_of_pbs(const PbsJob& job, HostOrders& made) {
+  constexpr std::chrono::minutes kLongestPoll{2};
   if (!job.time_limit) return;
   if (!job.began)
     throw std::invalid_argument("qstat does not say when the job began; give --time-limit");
   made.time_limit = *job.time_limit;
   made.ends_at = *job.began + *job.time_limit;
+  if (job.time_used) {
+    made.ends_at = std::max<core::Duration>(
+        made.ends_at, time_since_1970() + *job.time_limit - *job.time_used - kLongestPoll);
+  }
+}
+
+void take_limit_of_flux(const std::string& text, HostOrders& made) {
+  // It gives the largest number that it has if there is no limit.
+  constexpr double kNoLimit = 1e9;
+  double seconds = 0;
+  if (!absl::SimpleAtod(text, &seconds) || !(seconds >= 0)) {
+    throw std::invalid_argument(
+        fmt::format("`flux job timeleft` says {:?}; give --time-limit", text));
+  }
+  const bool is_first = made.time_limit == core::Duration{};
+  if (is_first && seconds >= kNoLimit) return;
+  const core::Duration began = is_first ? time_since_1970() : made.ends_at - made.time_limit;
+  made.ends_at = time_since_1970() +
+                 std::chrono::seconds(static_cast<int64_t>(std::clamp(seconds, 1.0, kNoLimit)));
+  made.time_limit = made.ends_at - began;
+}
+
+void ask_pbs(const Orders& orders, HostOrders& made) {
+  const std::string id = core::process_environment("PBS_JOBID");
+  made.limit_query = {"qstat", "-f", id};
+  const PbsJob job = parse_pbs_job(ask_batch_system(made.limit_query, "--time-limit"));
+  if (!job.outlives_nodes) {
+    note_frailty(
+        orders,
+        "PBS will end this job if it loses a node; submit it with -W tolerate_node_failures=all");
+  }
+  take_limit_of_pbs(job, made);
 }
 
 void ask_flux(const Orders& orders, HostOrders& made) {
@@ -136,20 +189,33 @@ void ask_flux(const Orders& orders, HostOrders& made) {
                  "Flux will end this job if it loses one of its routers; submit it with "
                  "--broker-opts=-Stbon.topo=kary:0");
   }
-  // It gives the largest number that it has if there is no limit.
-  constexpr double kNoLimit = 1e9;
-  const std::string text = ask_batch_system({"flux", "job", "timeleft"}, "--time-limit");
-  double seconds = 0;
-  if (!absl::SimpleAtod(text, &seconds) || !(seconds >= 0)) {
-    throw std::invalid_argument(
-        fmt::format("`flux job timeleft` says {:?}; give --time-limit", text));
+  made.limit_query = {"flux", "job", "timeleft"};
+  take_limit_of_flux(ask_batch_system(made.limit_query, "--time-limit"), made);
+}
+
+// Its job would be one of this job's own instance, and end with that.
+void refuse_nested_resubmission(const std::vector<std::string>& words) {
+  if (words.size() < 2 || std::filesystem::path(words[0]).filename() != "flux" ||
+      (words[1] != "batch" && words[1] != "submit")) {
+    return;
   }
-  if (seconds >= kNoLimit) return;
-  made.time_limit = std::chrono::seconds(std::max<int64_t>(1, static_cast<int64_t>(seconds)));
-  made.ends_at = time_since_1970() + made.time_limit;
+  throw std::invalid_argument(fmt::format(
+      "--resubmit would submit to this job's own Flux instance, which ends with it; use `flux "
+      "--parent {}`",
+      words[1]));
 }
 
 }  // namespace
+
+core::Duration time_since_1970() {
+  return std::chrono::duration_cast<core::Duration>(
+      std::chrono::system_clock::now().time_since_epoch());
+}
+
+void renew_time_limit(const std::string& answer, HostOrders& orders) {
+  orders.limit_query.front() == "qstat" ? take_limit_of_pbs(parse_pbs_job(answer), orders)
+                                        : take_limit_of_flux(answer, orders);
+}
 
 PbsJob parse_pbs_job(const std::string& output) {
   PbsJob job;
@@ -165,7 +231,7 @@ PbsJob parse_pbs_job(const std::string& output) {
       time.tm_isdst = -1;
       job.began = std::chrono::seconds(std::mktime(&time));
     }
-    if (name != "Resource_List.walltime") continue;
+    if (name != "Resource_List.walltime" && name != "resources_used.walltime") continue;
     int64_t seconds = 0;
     for (const auto part : absl::StrSplit(value, ':')) {
       uint32_t count = 0;
@@ -175,7 +241,8 @@ PbsJob parse_pbs_job(const std::string& output) {
       }
       seconds = 60 * seconds + count;
     }
-    job.time_limit = std::chrono::seconds(seconds);
+    (name == "Resource_List.walltime" ? job.time_limit : job.time_used) =
+        std::chrono::seconds(seconds);
   }
   return job;
 }
@@ -190,8 +257,12 @@ HostOrders read_host_options(const HostOptions& options, const Orders& orders) {
       .probe = split_words(preset.probe),
       .resubmit = split_words(options.resubmit),
       .routes_mpi = options.mpi.empty() && options.via != "flux",
-      .ends_with_first_host = preset.ends_with_first_host};
+      .ends_with_first_host = preset.seals_without_first_host > core::Duration{},
+      .seals_without_first_host = preset.seals_without_first_host};
+  if (options.via == "flux") refuse_nested_resubmission(made.resubmit);
   if (made.probe.empty()) made.probe = fill_in(made.remote, {}, {"true"});
+  made.member_tasks = tasks_of_members(made.hosts, orders);
+  note_umask_and_limits(made);
   if (options.time_limit > core::Duration{}) {
     made.time_limit = options.time_limit;
     made.ends_at = time_since_1970() + options.time_limit;
