@@ -23,6 +23,7 @@ inline constexpr std::string_view kLeaversName = "leavers";
 inline constexpr std::string_view kResetName = "reset";
 inline constexpr std::string_view kResetRangesName = "reset-ranges";
 inline constexpr std::string_view kInterruptedName = "interrupted";
+inline constexpr std::string_view kTimeName = "time";
 
 // A file of blocks, which several snapshots may share.
 struct SnapshotPack {
@@ -49,7 +50,7 @@ struct SnapshotPart {
 struct SnapshotManifest {
   Generation generation;  // No version that the job had given out is of a later one.
   std::vector<SnapshotPart> parts;
-  uint64_t shares_with = 0;  // The launch whose later snapshots may share its packs, or 0.
+  uint64_t shares_with = 0;  // 0 if no later snapshot may share its packs; see sharing_mark.
   std::string prefix;  // If it is not empty, the snapshot has only the keys that start with it.
   HOLDFAST_FIELDS(generation, parts, shares_with, prefix)
 };
@@ -63,7 +64,8 @@ struct SnapshotOrigin {
   HOLDFAST_FIELDS(lineage, number, by_jobs_saver, sealed_in)
 };
 
-// For names that no other process picks.
+// For names that no other process picks. Its bytes are hexadecimal digits.
+inline constexpr size_t kUniqueSuffixBytes = 16;
 std::string unique_suffix();
 // A deposed primary may still be writing the range, so each attempt has names of its own.
 std::string new_part_name(RangeId range);
@@ -97,13 +99,17 @@ void write_leavers(const std::filesystem::path& directory, const std::vector<Mem
 bool was_interrupted(const std::filesystem::path& directory);
 void write_interrupted(const std::filesystem::path& directory, uint64_t working_ranks);
 
+// When its save began, in microseconds since 1970. Unlike a file's date, a copy keeps it.
+std::optional<uint64_t> read_time(const std::filesystem::path& directory);  // If it can be read.
+void write_time(const std::filesystem::path& directory);
+
 // Resets::last of the job that saved it. If that is unknown, a value that no reset has.
 uint64_t read_last_reset(const std::filesystem::path& directory, const SnapshotManifest& manifest);
-void write_last_reset(const std::filesystem::path& directory, uint64_t last_reset);
-
-// None if its data has had no reset, or if an earlier release saved it.
-std::vector<ResetRanges> read_reset_ranges(const std::filesystem::path& directory);
-void write_reset_ranges(const std::filesystem::path& directory,
-                        const std::vector<ResetRanges>& reset);
+// None if its data has had no reset, or if an earlier release saved it. Throws BrokenSnapshot if
+// the other files show that the list is missing.
+std::vector<ResetRanges> read_reset_ranges(const std::filesystem::path& directory,
+                                           const SnapshotManifest& manifest);
+void write_resets(const std::filesystem::path& directory, uint64_t last_reset,
+                  const std::vector<ResetRanges>& ranges);
 
 }  // namespace holdfast::core
