@@ -45,6 +45,7 @@ PartCollector::PartCollector(Endpoint& endpoint, const std::string& staging, con
     }
     if (earlier && earlier->part.packs.empty()) remove_part(staging, earlier->part);
     earlier.reset();
+    progress.written_here.erase(range);
     pending_.push_back({range, Retrier(patience)});
     if (progress.troubled.contains(range)) start_stand_in(pending_.back());
   }
@@ -122,6 +123,7 @@ void PartCollector::record(Pending& pending, const Outcome& outcome) {
   for (const PartReport& report : reports) {
     if (report.state == PartState::kWritten && report.cut == cut) {
       keep(pending.range, report);
+      if (&report != reports.data()) progress_.written_here.insert(pending.range);
       pending.is_over = true;
       stalls_ = 0;
       return;

@@ -16,8 +16,9 @@ namespace holdfast::core {
 struct SaveProgress {
   // The finished files, by range. One also serves a later cut at which its range is unchanged.
   std::vector<std::optional<PartReport>> written;
-  EarlierParts earlier;        // For each range, the newest finished file that has blocks.
-  std::set<RangeId> troubled;  // Ranges whose primary has stalled or failed to write.
+  EarlierParts earlier;            // For each range, the newest finished file that has blocks.
+  std::set<RangeId> troubled;      // Ranges whose primary has stalled or failed to write.
+  std::set<RangeId> written_here;  // Of those, the ones whose finished file is the asker's.
   uint32_t cuts = 0;
   std::string damaged;  // The earlier snapshot, if some of its blocks were found damaged.
   Retrier::Clock::time_point began = Retrier::Clock::now();

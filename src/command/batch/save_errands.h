@@ -34,6 +34,7 @@ class SaveErrands {
 
   [[nodiscard]] bool is_to_requeue() const { return wish_ && !wish_->requeue_reason.empty(); }
   [[nodiscard]] bool may_yet_save() const;  // It has been asked to, and has not failed too often.
+  [[nodiscard]] bool keeps_failing() const { return wish_ && !may_yet_save(); }
   [[nodiscard]] bool was_refused_requeue() const;
 
  private:

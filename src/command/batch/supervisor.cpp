@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "client/policy/ensemble_report.h"
 #include "command/batch/evictions.h"
+#include "command/batch/final_save.h"
 #include "command/batch/member_rules.h"
 #include "command/launcher/job_notes.h"
 #include "command/launcher/job_view.h"
@@ -470,7 +471,7 @@ void Supervisor::check_reach_at_end() {
 void Supervisor::stop_servers_after_members(const Evidence& evidence) {
   const StoreNews& store = evidence.store;
   if (roster_.members.empty() || !have_members_ended(roster_, evidence) ||
-      store.launch != roster_.launch || roster_.launch == stopped_launch_) {
+      store.launch != roster_.launch) {
     return;
   }
   const auto has_failed = [](const MemberRun& run) { return run.exit_code != 0U; };
@@ -479,9 +480,18 @@ void Supervisor::stop_servers_after_members(const Evidence& evidence) {
     saves_.ask({.occasion = "as a member has been given up", .is_final = true});
   }
   if (saved_launch_ == store.launch && saves_.may_yet_save()) return;
-  if (JobNotes(own_).ask_servers_to_stop()) stopped_launch_ = store.launch;
+  if (stopped_launch_ != store.launch && JobNotes(own_).ask_servers_to_stop()) {
+    stopped_launch_ = store.launch;
+  }
+  if (!store_ || !store.is_running) return;
   // A server that has lost the file system sees no note.
-  if (store_ && store.is_running) store_->run({.op = core::Op::kStop, .timeout = 500ms});
+  store_->run({.op = core::Op::kStop, .timeout = 500ms});
+  // That save has sealed the store, which closes only once it has heard how the save went.
+  const core::ViewPtr view =
+      saved_launch_ == store.launch && saves_.keeps_failing() ? view_of_job(store_.get()) : nullptr;
+  if (!view || !view->awaits_last_save() || has_final_save_begun(board_)) return;
+  const core::SaveReport failure{view->last_save().sealed_in, "`launch` has given it up"};
+  store_->run({.op = core::Op::kSaved, .value = core::encode_value(failure), .timeout = 500ms});
 }
 
 void Supervisor::report_on_members(const Evidence& evidence) {
