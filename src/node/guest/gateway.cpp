@@ -79,8 +79,10 @@ void Gateway::adopt(ConnectionPtr connection, MemoryAccount& memory) {
   const std::weak_ptr weak = guest;
   guest->connection->on.ended = [this, weak](Ending) {
     const ClientPtr ended = weak.lock();
-    if (ended && ended->name != 0 && shows_exit(*ended->connection, reactor_.now())) {
-      vanished_.push_back(ended->name);
+    if (ended && shows_exit(*ended->connection, reactor_.now())) {
+      if (ended->name != 0) vanished_.push_back(ended->name);
+      if (ended->beat && thin_watch_ != nullptr)
+        thin_watch_->on_parted(*ended->beat, reactor_.now(), /*shows_exit=*/true);
     }
     if (vanished_.size() > kMostVanishedGuests) vanished_.pop_front();
     dismiss(ended);

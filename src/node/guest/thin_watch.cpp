@@ -56,6 +56,7 @@ std::optional<Incarnation> ThinWatch::incarnation_for(const View& view,
 ThinAnswer ThinWatch::on_beat(const View& view, const ThinBeat& beat, Time now) {
   using enum ThinAnswer::Verdict;
   ThinAnswer answer{.node = view.layout().site_of(self_.rank).node, .saving = save_state_of(view)};
+  answer.saving.is_restoring = view.restoring();  // Also in a job that does not save itself.
   if (beat.numbering != view.numbering() || !view.numbering().is_thin(beat.rank)) {
     answer.verdict = kOtherNumbering;
     return answer;
@@ -118,12 +119,12 @@ void ThinWatch::advise(const View& view, const ThinBeat& beat, ThinAnswer& answe
                        (numbering.node_of(self_.rank) != node || !view.takes_roles(self_.rank));
 }
 
-void ThinWatch::on_parted(const ThinBeat& last, Time now) {
+void ThinWatch::on_parted(const ThinBeat& last, Time now, bool shows_exit) {
   const auto found = processes_.find(last.rank);
   if (found == processes_.end()) return;
   Process& process = found->second;
   if (process.beat.nonce != last.nonce || process.beat.turn != last.turn) return;
-  process.is_connected = false;
+  if (std::exchange(process.is_connected, false)) process.has_hung_up = shows_exit;
   due_ = std::min(due_, now + kTimeToFreeName);
 }
 
@@ -185,8 +186,10 @@ std::optional<ThinState> ThinWatch::judge(const ThinState& state, bool is_known_
     next.standing = Standing::kDead;
   } else if (!is_heard) {
     if (state.host != self_) return std::nullopt;
-    next.standing =
-        has_lasted(process.heard_at, kThinSilence, now) ? Standing::kSilent : state.standing;
+    // On another host there is no name to ask. A reset may be a firewall's, so it has time to move.
+    const Standing missing =
+        process.has_hung_up && !process.is_same_host ? Standing::kDead : Standing::kSilent;
+    next.standing = has_lasted(process.heard_at, kThinSilence, now) ? missing : state.standing;
   }
   // A healthy first start must get no entry. Its one report becomes a bit.
   const auto news_of = [](const ThinState& each) {

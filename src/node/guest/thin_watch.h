@@ -17,7 +17,7 @@ inline constexpr Duration kThinSilence = 3 * kThinBeatPeriod;
 //
 // A thin rank's gateway is its host, and alone reports on it. One that moves is claimed by its new
 // gateway. If its host is down and nobody claims it, the first storer of its node that is up
-// reports it silent. It is dead only on proof: its local name has come free.
+// reports it silent. It is gone only on proof: its local name has come free.
 class ThinWatch {
  public:
   struct Marks {
@@ -30,7 +30,7 @@ class ThinWatch {
       : self_(self), time_to_open_(time_to_open), marks_(std::move(marks)) {}
 
   ThinAnswer on_beat(const View& view, const ThinBeat& beat, Time now);
-  void on_parted(const ThinBeat& last, Time now);
+  void on_parted(const ThinBeat& last, Time now, bool shows_exit = false);
   // Cheap unless it is due, or the view is new.
   std::vector<ThinState> review(const View& view, Time now);
   [[nodiscard]] Time due() const { return due_; }
@@ -43,6 +43,7 @@ class ThinWatch {
     Time heard_at;
     bool is_connected = true;
     bool is_same_host = false;
+    bool has_hung_up = false;  // Its connection ended as by an exit, with no word of a move.
     bool has_exited = false;
   };
 

@@ -7,8 +7,6 @@ with thin ranks cannot resume from a snapshot that takes over five minutes to lo
 With --control every rank stores. Needs a C compiler.
 """
 
-# Expected to fail: bug 5405.
-
 from job import CONTROL, opened, run, together
 from slow_disk import slow_writes
 

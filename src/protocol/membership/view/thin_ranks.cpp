@@ -34,11 +34,12 @@ ThinState reported_state(const View& view, Rank thin) {
   return state;
 }
 
-// A host that has left in good order says nothing about its node.
+// A host that has left in good order says nothing about its node, nor does one of another node.
 ThinState present_state(const View& view, Rank thin) {
   ThinState state = reported_state(view, thin);
   const Member host = state.host;
-  if (state.standing != Standing::kUp || view.is_up(host) || view.is_leaving(host.rank)) {
+  if (state.standing != Standing::kUp || view.is_up(host) || view.is_leaving(host.rank) ||
+      view.numbering().node_of(host.rank) != view.numbering().node_of(thin)) {
     return state;
   }
   state.standing = std::min(standing_of_node(view, view.numbering().node_of(thin)),
