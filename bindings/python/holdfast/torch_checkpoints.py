@@ -10,6 +10,7 @@ import dataclasses
 import io
 import operator
 import pickle
+import threading
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -76,6 +77,14 @@ class _Life:
         self.saved = store.checkpoints(name, parts=self.trainers.size + 1, keep=keep)
         # Only PyTorch's coordinator knows these steps.
         self.unfinished: set[int] = set()
+        self.savers: dict[int, threading.Thread] = {}  # Of those whose parts still take room.
+
+    def give_up_failed_saves(self) -> None:
+        """PyTorch tells a writer of no failure. A save is over once its thread has gone on."""
+        for step, thread in [*self.savers.items()]:
+            if thread is threading.current_thread() or not thread.is_alive():
+                self.saved._saved.give_up(step)
+                self.savers.pop(step, None)
 
 
 class _Trainers:
@@ -185,6 +194,7 @@ class _Writer(_OfOneStep, StorageWriter, BlockingAsyncStager):
                 f"an earlier save of step {self._step} has failed, or still runs; "
                 "go on to the next step, or resume"
             )
+        self._life.give_up_failed_saves()
 
     def prepare_local_plan(self, plan: Any) -> Any:
         return plan
@@ -196,6 +206,7 @@ class _Writer(_OfOneStep, StorageWriter, BlockingAsyncStager):
                 "make them after init_process_group, and give both the same group"
             )
         self._life.unfinished.add(self._step)
+        self._life.savers[self._step] = threading.current_thread()
         return plans
 
     def write_data(self, plan: Any, planner: Any) -> Any:
@@ -206,8 +217,11 @@ class _Writer(_OfOneStep, StorageWriter, BlockingAsyncStager):
         return _finished(_Written(self._step, self._trainers.rank, shapes))
 
     def finish(self, metadata: Any, results: list[Any]) -> None:
-        if any(written.step != self._step for written in results):
-            raise InvalidArgument("the processes are saving different steps; give all the same")
+        if len(steps := {written.step for written in results}) > 1:
+            self._life.savers.update(dict.fromkeys(steps, threading.current_thread()))
+            raise InvalidArgument(
+                "the processes are saving different steps; resume, and give all the same"
+            )
         _check_can_be_loaded(metadata, dict(each for one in results for each in one.shapes))
         metadata.storage_data = {
             index: tuple(_Place(written.part, str(field)))
@@ -218,6 +232,7 @@ class _Writer(_OfOneStep, StorageWriter, BlockingAsyncStager):
         self._saved.put_fields(self._step, self._trainers.size, {METADATA: pickle.dumps(metadata)})
         self._check_became_whole(earlier)
         self._life.unfinished.discard(self._step)
+        self._life.savers.pop(self._step, None)
 
     def _check_became_whole(self, earlier: _Save | None) -> None:
         is_new = _latest_save(self._saved, self._step) not in (None, earlier)
