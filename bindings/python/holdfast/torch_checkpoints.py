@@ -219,9 +219,7 @@ class _Writer(_OfOneStep, StorageWriter, BlockingAsyncStager):
     def finish(self, metadata: Any, results: list[Any]) -> None:
         if len(steps := {written.step for written in results}) > 1:
             self._life.savers.update(dict.fromkeys(steps, threading.current_thread()))
-            raise InvalidArgument(
-                "the processes are saving different steps; resume, and give all the same"
-            )
+            raise InvalidArgument("the processes are saving different steps; give all the same")
         _check_can_be_loaded(metadata, dict(each for one in results for each in one.shapes))
         metadata.storage_data = {
             index: tuple(_Place(written.part, str(field)))
