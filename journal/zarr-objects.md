@@ -24,7 +24,7 @@ The note is on the metadata and not on the array, as the arrays of a consolidate
 |---|---|
 | Making | The document is absent or the same |
 | Update | The stored layout is the object's, and the stored attributes are those that it read, or those that it is storing. A second append so fails with no special case, as the shape differs |
-| Removal | It stores nothing, and consolidates afresh. Checking the group first would leave a window in which the member is erased and the call refused |
+| Removal | It takes the member out of the stored copies, and cannot be refused. Checking the group first would leave a window in which the member is erased and the call refused |
 | Consolidation | It puts on the version from before its listing |
 | None | A plain put, as by a tool that copies a store |
 

@@ -8,4 +8,4 @@ Rank: 1. Status: fixed. Tests: `cases.zarr.refused_deletion_leaves_array_of_fill
 
 **Cause.** That of [5502](5502-refused-zarr-resize-erases-rows.md): Zarr erases first.
 
-**Fix.** A deletion stores no attributes, so nothing can be refused. The group is consolidated afresh.
+**Fix.** A deletion stores no attributes, so nothing can be refused. It only takes the member out of the stored copies. A first fix consolidated afresh, which raised `Lost` after a reset (`cases.zarr.member_deleted_after_reset_stays_listed`).

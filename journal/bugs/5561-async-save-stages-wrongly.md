@@ -8,4 +8,6 @@ Rank: 1. Status: fixed. Tests: `cases.torch.async_save_drops_sign_of_conjugated_
 
 **Cause.** Our writer was no stager, so PyTorch 2.13 took its default one, which copies a tensor's storage and not its sign.
 
-**Fix.** It stages as PyTorch's own writer does.
+**Fix.** It stages by the default's copier, with those two kinds of tensor mended.
+
+**A wrong first fix** staged as PyTorch's file writer does. A model testing it found that this does not copy a scalar `DTensor` or a `BytesIO`, so a step mixed two states, and that named tuples lost their type. It was never released (`cases.torch.async_save_stores_later_value_of_scalar`, `cases.torch.async_save_changes_types_of_values`).

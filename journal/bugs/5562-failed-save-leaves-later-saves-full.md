@@ -1,6 +1,6 @@
 # After one PyTorch save had failed, all later ones ended `Full`
 
-Rank: 2. Status: fixed. Tests: `cases.torch.failed_save_leaves_later_saves_full`, `cases.torch.refused_save_of_different_steps_leaves_parts`.
+Rank: 2. Status: fixed. Tests: `cases.torch.refused_steps_block_later_save`, `cases.torch.failed_save_leaves_later_saves_full`, `cases.torch.refused_save_of_different_steps_leaves_parts`.
 
 **Found by** a model testing PyTorch jobs.
 

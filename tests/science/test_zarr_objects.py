@@ -194,7 +194,10 @@ def test_of_two_appends_of_xarray_one_changes_nothing(
 def test_dask_names_a_job_afresh_and_a_snapshot_alike(rank, tmp_path):
     zarr.create_array(rank.zarr("out"), data=numpy.ones(1))
     for store in rank.zarr("out"), WrapperStore(rank.zarr("out")):
-        assert tokenize(store) != tokenize(store)
+        before = tokenize(store, ensure_deterministic=True)
+        zarr.open_array(store, mode="r")
+        assert tokenize(store, ensure_deterministic=True) != before
     rank.snapshot(tmp_path / "saved").wait()
     saved = holdfast.open_snapshot(tmp_path / "saved").zarr("out")
-    assert tokenize(saved) == tokenize(saved)
+    before = tokenize(zarr.open_array(saved, mode="r").store)
+    assert tokenize(zarr.open_array(saved, mode="r").store) == before

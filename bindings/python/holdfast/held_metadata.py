@@ -32,15 +32,15 @@ def digest(attributes: object) -> bytes:
     return blake2b(text.encode(), digest_size=16).digest()
 
 
-def note_attributes_as_stored(metadata: Any) -> None:
+def note_stored_attributes(metadata: Any, their_digest: bytes) -> None:
     """Zarr changes attributes in place before it saves them, and its other fields never."""
-    object.__setattr__(metadata, _NOTE, digest(metadata.attributes))
+    object.__setattr__(metadata, _NOTE, their_digest)
 
 
 def stored_attributes(metadata: Any) -> bytes:
     """The digest of those that it was read or last stored with. Arrays may share one `metadata`."""
     if not hasattr(metadata, _NOTE):
-        note_attributes_as_stored(metadata)
+        note_stored_attributes(metadata, digest(metadata.attributes))
     return bytes(getattr(metadata, _NOTE))
 
 

@@ -1,13 +1,16 @@
 """Wraps the functions of Zarr that store metadata, and names their change to Holdfast's store.
 
-Other stores ignore that name, so nothing changes for them.
+Other stores ignore that name.
 """
 
 from __future__ import annotations
 
 import asyncio
 import threading
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable
+from concurrent.futures import Future
+from contextlib import suppress
+from contextvars import ContextVar
 from typing import Any
 
 from zarr.api import asynchronous as api
@@ -17,8 +20,8 @@ from zarr.core.group import AsyncGroup, Group
 
 from .chunk_pipeline import map_in_turns
 from .daemons import in_daemon
-from .errors import InvalidArgument
-from .held_metadata import Document, digest, note_attributes_as_stored, parsed, stored_attributes
+from .errors import InvalidArgument, Lost
+from .held_metadata import Document, digest, note_stored_attributes, parsed, stored_attributes
 from .metadata_versions import (
     Change,
     Consolidation,
@@ -30,6 +33,9 @@ from .metadata_versions import (
     changing,
 )
 from .wrapping import Method, wrap_function, wrap_method
+
+_turns: dict[int, Future[None]] = {}  # By the id of each node that is changing.
+_has_turn: ContextVar[object] = ContextVar("node_whose_turn_it_is")
 
 
 def install() -> None:
@@ -89,7 +95,7 @@ def _saving(method: Method) -> Method:
     return save
 
 
-def _update_of(node: Any, new_attributes: Callable[[], object] | None = None) -> Update:
+def _update_of(node: Any, new_attributes: object) -> Update:
     loop, thread = asyncio.get_running_loop(), threading.get_ident()
 
     def read(name: str) -> Document | None:
@@ -100,58 +106,84 @@ def _update_of(node: Any, new_attributes: Callable[[], object] | None = None) ->
         value = asyncio.run_coroutine_threadsafe((node.store_path / name).get(), loop).result()
         return None if value is None else parsed(value.to_bytes())
 
-    return Update(node.metadata, new_attributes or (lambda: node.metadata.attributes), read)
+    return Update(node.metadata, digest(new_attributes), read)
 
 
 async def _run(change: Change, node: Any, work: Awaitable[Any]) -> Any:
     with changing(change):
         result = await work
-    if change.must_consolidate:
-        path = node.store_path
-        await api.consolidate_metadata(path.store, path.path, node.metadata.zarr_format)
+    await _consolidate_after(change, node)
     return result
 
 
-async def _run_update(change: Change, node: Any, work: Awaitable[Any]) -> Any:
-    async def update() -> Any:
-        try:
-            result = await work
-            note_attributes_as_stored(node.metadata)
-            return result
-        finally:
-            stored_attributes(node.metadata)  # An append that fails may have stored its shape.
+async def _consolidate_after(change: Change, node: Any) -> None:
+    if change.must_consolidate:
+        path = node.store_path
+        with suppress(Lost):  # After a reset only the stored copies know all members.
+            await api.consolidate_metadata(path.store, path.path, node.metadata.zarr_format)
 
-    return await _run(change, node, update())
+
+async def _run_update(change: Update, node: Any, work: Awaitable[Any]) -> Any:
+    try:
+        with changing(change):
+            result = await work
+        note_stored_attributes(node.metadata, change.new_attributes)
+    finally:
+        stored_attributes(node.metadata)  # An append that fails may have stored its shape.
+    await _consolidate_after(change, node)
+    return result
+
+
+def _in_turns(method: Method) -> Method:
+    """Threads that share an object would otherwise be outdated by each other."""
+
+    async def in_turn(node: Any, *args: Any, **kwargs: Any) -> Any:
+        if _has_turn.get(None) is node:  # Older Zarr appends by a resize.
+            return await method(node, *args, **kwargs)
+        mine = Future[None]()
+        while (other := _turns.setdefault(id(node), mine)) is not mine:
+            await asyncio.shield(asyncio.wrap_future(other))
+        token = _has_turn.set(node)
+        try:
+            return await method(node, *args, **kwargs)
+        finally:
+            del _turns[id(node)]
+            mine.set_result(None)
+            with suppress(ValueError):  # An unfinished coroutine is collected in another context.
+                _has_turn.reset(token)
+
+    return in_turn
 
 
 def _updating(method: Method) -> Method:
     async def update(node: Any, *args: Any, **kwargs: Any) -> Any:
-        return await _run_update(_update_of(node), node, method(node, *args, **kwargs))
+        change = _update_of(node, node.metadata.attributes)
+        return await _run_update(change, node, method(node, *args, **kwargs))
 
-    return update
+    return _in_turns(update)
 
 
 def _updating_attributes(method: Method) -> Method:
     async def update(node: Any, new_attributes: Any) -> Any:
-        change = _update_of(node)
-        is_same = digest(node.metadata.attributes) == stored_attributes(node.metadata)
+        change = _update_of(node, {**node.metadata.attributes, **dict(new_attributes)})
+        is_same = change.new_attributes == stored_attributes(node.metadata)
         change.accepts_losses = is_same and not new_attributes
         return await _run_update(change, node, method(node, new_attributes))
 
-    return update
+    return _in_turns(update)
 
 
 def _resizing(method: Method) -> Method:
     """Zarr erases the chunks outside the new shape first, though that may yet be refused."""
 
     async def resize(node: Any, *args: Any, **kwargs: Any) -> None:
-        change = _update_of(node)
+        change = _update_of(node, node.metadata.attributes)
         change.erasures = []
         await _run_update(change, node, method(node, *args, **kwargs))
         if change.erasures:
             await map_in_turns(_erase, change.erasures)
 
-    return resize
+    return _in_turns(resize)
 
 
 async def _erase(erasure: Erasure) -> None:
@@ -160,16 +192,14 @@ async def _erase(erasure: Erasure) -> None:
 
 def _replacing_attributes(method: Method) -> Method:
     async def replace(node: Any, new_attributes: Any) -> Any:
-        return await _run(
-            _update_of(node, lambda: new_attributes), node, method(node, new_attributes)
-        )
+        return await _run(_update_of(node, new_attributes), node, method(node, new_attributes))
 
     return replace
 
 
 def _removing(method: Method) -> Method:
     async def remove(node: Any, key: str) -> Any:
-        return await _run(Removal(), node, method(node, key))
+        return await _run(Removal(key), node, method(node, key))
 
     return remove
 

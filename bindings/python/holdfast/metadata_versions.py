@@ -76,14 +76,11 @@ class Update(Change):
     accepts_losses = False
 
     def __init__(
-        self,
-        metadata: Any,
-        new_attributes: Callable[[], object],
-        read: Callable[[str], Document | None],
+        self, metadata: Any, new_attributes: bytes, read: Callable[[str], Document | None]
     ) -> None:
         self._metadata = metadata
         self._attributes = stored_attributes(metadata)
-        self._new_attributes = new_attributes
+        self.new_attributes = new_attributes  # Their digest.
         self._read_decoded = read
         self._lock = threading.Lock()
         self._checked: dict[object, Items] = {}
@@ -123,7 +120,7 @@ class Update(Change):
 
     def _check_attributes(self, stored: object, key: str, item: Item | None) -> None:
         """Writers may all store the same."""
-        if digest(stored) not in (self._attributes, digest(self._new_attributes())):
+        if digest(stored) not in (self._attributes, self.new_attributes):
             raise _refusal(key, item)
 
     def _to_store(self, name: str, item: Item | None, value: bytes) -> bytes | None:
@@ -145,12 +142,25 @@ class Update(Change):
 
 
 class Removal(Change):
-    """Of a member. It changes only its group's copies, so those are made afresh."""
+    """Of a member. It takes that out of the stored copies, so it cannot be outdated."""
 
     accepts_losses = False
 
-    def put(self, _store: StoreCalls, _source: object, _key: str, _value: bytes) -> None:
-        self.must_consolidate = True
+    def __init__(self, member: str) -> None:
+        self._folder = member.strip("/") + "/"
+
+    def put(self, store: StoreCalls, _source: object, key: str, _value: bytes) -> None:
+        folder, name = _split(key)
+        while name in _HAVE_COPIES:
+            items = _read(store, folder, [name])
+            if (item := items.get(name)) is None or (document := parsed(item.value)) is None:
+                self.must_consolidate = name not in items or item is not None
+                return
+            copies = (document.get(COPIES) or document).get("metadata", {})
+            for path in [path for path in copies if f"{path}/".startswith(self._folder)]:
+                del copies[path]
+            if _replace(store, key, json.dumps(document).encode(), items):
+                return
 
 
 class Consolidation(Change):

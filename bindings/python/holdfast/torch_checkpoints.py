@@ -21,7 +21,6 @@ import torch.distributed as dist
 from torch.distributed.checkpoint import StorageReader, StorageWriter
 from torch.distributed.checkpoint.metadata import MetadataIndex, TensorStorageMetadata
 from torch.distributed.checkpoint.planner import LoadItemType, WriteItemType
-from torch.distributed.checkpoint.staging import BlockingAsyncStager
 
 from . import checkpoints
 from .arrays import whole_number
@@ -29,6 +28,7 @@ from .calls import Key
 from .errors import Conflict, InvalidArgument
 from .store import Store
 from .tensors import tensor_of
+from .torch_staging import Staging
 
 METADATA = "torch.metadata"
 READS_AT_ONCE = 8
@@ -174,15 +174,12 @@ class _Written(NamedTuple):
     shapes: list[tuple[Any, Shape]]
 
 
-class _Writer(_OfOneStep, StorageWriter, BlockingAsyncStager):
-    """It puts nothing into a plan, as PyTorch may cache that for later saves.
-
-    It stages as PyTorch's own writer does. The default stager drops a conjugate's sign.
-    """
+class _Writer(_OfOneStep, StorageWriter, Staging):
+    """It puts nothing into a plan, as PyTorch may cache that for later saves."""
 
     def __init__(self, life: _Life, step: int) -> None:
         super().__init__(life.saved, step)
-        BlockingAsyncStager.__init__(self)
+        Staging.__init__(self)
         self._life = life
         self._trainers = life.trainers
 
