@@ -108,8 +108,9 @@ class LedgerPages {
 
   // Writes `next` with the task as failed, unless the page has changed.
   void set_aside(uint64_t task, Page& page, TaskPage next, std::string_view reason);
-  std::vector<uint64_t> failed();  // Sorted.
-  uint64_t retry_failed();         // Returns how many this call has put back.
+  std::vector<uint64_t> failed();      // Sorted. Of the tasks that a reset has left.
+  std::vector<uint64_t> all_failed();  // The same, but it throws if some may be gone.
+  uint64_t retry_failed();             // Returns how many this call has put back.
   // Nothing while any task may still be finished.
   std::optional<FailedEnd> find_failed_end(uint64_t losses);
   bool still_holds(const FailedEnd& end);
@@ -121,6 +122,7 @@ class LedgerPages {
     bool is_sealed = false;
     std::optional<uint64_t> finished;
     bool has_lost_count = false;  // The seals are of a release that kept no copies.
+    bool has_lost_tasks = false;  // It grew, and was retired after a reset.
     std::vector<uint64_t> failed;
     std::vector<uint64_t> passed_on;
 
@@ -133,6 +135,8 @@ class LedgerPages {
     HOLDFAST_FIELDS(pages)
   };
 
+  // Takes the place of Header::grows_since when the counts are stored, if they may be short.
+  static constexpr uint64_t kHadLostTasks = UINT64_MAX;
   static constexpr std::string_view kSeatFolder = "seat/";
   static constexpr std::string_view kResultFolder = "result/";
   // So many seals keep a copy of the header, as a reset that took all would leave a new ledger.
@@ -144,9 +148,16 @@ class LedgerPages {
   };
 
   std::vector<NumberedSlot> settled_among(int64_t first, int64_t end);  // Finished or failed.
+  void check_no_result_lost(std::span<const NumberedSlot> settled, int64_t first,
+                            int64_t end) const;
   std::vector<Value> results_of(std::span<const NumberedSlot> finished);
   [[nodiscard]] SharedRecord<FailureIndex> failure_index() const;
   std::vector<uint64_t> pages_that_may_have_failures();
+  uint64_t finished_of_known();  // Like progress, but of the tasks that a reset has left.
+  [[nodiscard]] bool may_have_lost_tasks() const;
+  [[noreturn]] void throw_lost_tasks() const;
+  // For a total over all tasks, once it has been taken.
+  void check_total();
   void read_pages(std::span<const uint64_t> numbers,
                   absl::FunctionRef<void(uint64_t number, const TaskPage&)> visit);
   // Until it is retired, some keys that never change keep copies of the header. They spare the

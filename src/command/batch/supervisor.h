@@ -4,7 +4,9 @@
 #include <list>
 
 #include "command/batch/dispatch.h"
+#include "command/batch/hosts/time_limit.h"
 #include "command/batch/member_news.h"
+#include "command/batch/mute_nodes.h"
 #include "command/batch/noticeboard.h"
 #include "command/batch/save_errands.h"
 #include "command/launcher/dead_store.h"
@@ -39,6 +41,7 @@ class Supervisor {
   void tell_of_thin_exits(const Evidence& evidence);
   Evidence gather();
   void add_members(Evidence& evidence);
+  void add_step_manager(Evidence& evidence, std::optional<NodeHealth> health);
   [[nodiscard]] bool is_silent_in_store(const Slot& slot, const StoreNews& store);
   [[nodiscard]] bool is_cut_off_spare(const Slot& slot, const StoreNews& store);
   [[nodiscard]] bool has_been_drained(const Slot& slot, const StoreNews& store) const;
@@ -52,6 +55,7 @@ class Supervisor {
   void plan_save(const JobStatus& status, Clock::time_point as_of);
   void on_status(Errand& query);
   void stand_in_for_script(const Evidence& evidence);
+  void end_without_first_host();
   void look_for_stranded_ranks(Evidence& evidence);
   void stop_servers_after_members(const Evidence& evidence);
   void report_on_members(const Evidence& evidence);
@@ -75,6 +79,7 @@ class Supervisor {
   std::optional<Errand> query_;
   Clock::time_point queried_;
   std::optional<JobStatus> status_;
+  TimeLimit limit_{orders_.on_hosts};
   std::optional<Clock::time_point> save_at_;  // Before the time limit.
   bool is_near_limit_ = false;
   bool is_between_stores_ = false;  // One has finished. The next is saved if the limit is near.
@@ -88,6 +93,7 @@ class Supervisor {
   uint64_t stopped_launch_ = 0;
   uint64_t saved_launch_ = 0;  // As its members had failed.
   MemberReader member_reader_;
+  MuteNodes mute_nodes_;
   std::string report_problem_;
 };
 

@@ -7,6 +7,7 @@
 #include "command/launcher/dead_store.h"
 #include "command/launcher/job.h"
 #include "command/launcher/job_notes.h"
+#include "command/launcher/job_stop.h"
 #include "command/launcher/nesting.h"
 #include "command/launcher/own_stores.h"
 #include "command/launcher/respawn.h"
@@ -24,10 +25,8 @@ namespace holdfast::cli::run_command {
 namespace {
 
 using namespace std::chrono_literals;
-using Clock = std::chrono::steady_clock;
 
 constexpr int kSignalExitBase = 128;  // As shells report a death by signal.
-constexpr auto kTimeToStop = 5s;
 
 int shell_code(const tools::Exit& exit) {
   return exit.signal != 0 ? kSignalExitBase + exit.signal : exit.code;
@@ -100,9 +99,9 @@ class Respawner {
     return tools::Exit{exit.rank, *code, exit.signal};
   }
 
-  bool restarts(const tools::Exit& exit) {
+  bool restarts(const tools::Exit& exit, bool is_after_close) {
     const int code = shell_code(exit);
-    if (exit.ok() || !notes_.may_restart(exit.rank.value) ||
+    if (exit.ok() || is_after_close || !notes_.may_restart(exit.rank.value) ||
         !budgets_[exit.rank].spend(code, notes_.is_held_up(exit.rank.value))) {
       ended_.insert_or_assign(exit.rank, exit);
       return false;
@@ -217,8 +216,9 @@ class RankWatch {
     if (respawner_ && respawner_->is_latecomer(rank)) return false;
     const auto has_closed = std::make_shared<bool>();
     const auto read = [has_closed, rank, own = own_, size = size_] {
-      *has_closed = has_closed_with(rank, own.last_record(size),
-                                    core::LauncherMarks(own.directory()).numbering());
+      const std::optional<core::JobRecord> record = own.last_record(size);
+      *has_closed = (record && own.inbox().has_heard({record->launch().value, rank})) ||
+                    has_closed_with(rank, record, core::LauncherMarks(own.directory()).numbering());
     };
     return core::look_unless_it_hangs(read) && *has_closed;
   }
@@ -230,7 +230,7 @@ class RankWatch {
       const std::optional<tools::Exit> settled = respawner_->settle(exit);
       if (!settled) return false;
       exit = *settled;
-      if (respawner_->restarts(exit)) return true;
+      if (respawner_->restarts(exit, is_after_close)) return true;
       exit = respawner_->what_counts(exit);
     }
     if (!exit.ok()) tools::say("holdfast: {}\n", to_text(exit));
@@ -250,15 +250,6 @@ class RankWatch {
   std::vector<tools::Exit> exits_;
   bool has_failed_ = false;
 };
-
-// Passes the signal on, and leaves the ranks a moment to act on it unless another one comes.
-int stop(tools::Job& job, tools::Interrupts& interrupts, int signal) {
-  job.signal_all(signal);
-  job.signal_all(SIGCONT);
-  const auto deadline = Clock::now() + kTimeToStop;
-  while (job.running() > 0 && Clock::now() < deadline && interrupts.take() == 0) job.reap(20ms);
-  return kSignalExitBase + signal;
-}
 
 struct Arguments {
   tools::JobOptions options{.shape = {.nodes = 6}};
@@ -298,7 +289,10 @@ int run(const Arguments& arguments) {
   }
   RankWatch ranks(job, start, own, options.shape.ranks(), respawns);
   while (ranks.is_any_left()) {
-    if (const int signal = interrupts.take()) return stop(job, interrupts, signal);
+    if (const int signal = interrupts.take()) {
+      tools::stop_job(job, own, interrupts, signal);
+      return kSignalExitBase + signal;
+    }
     ranks.take_turn();
   }
   return ranks.exit_code();

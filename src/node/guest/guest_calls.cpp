@@ -8,6 +8,7 @@ namespace {
 
 // Waits last, so no flow control bounds them, and they must not crowd out the gateway's own calls.
 constexpr size_t kMaxWaits = 16384;
+constexpr size_t kMaxWaitsOfRank = size_t{1} << 17;
 // A short wait's "not yet" has to be back before the guest gives up.
 constexpr Duration kLongestGuestWait = kGuestDeadline - kPromisedBound / 20;
 constexpr Duration kWaitForGateway = 50ms;
@@ -35,11 +36,16 @@ bool Guest::is_long_wait(const Call& call) {
 void Guest::submit(CallId id, Call&& call, Duration waited) {
   if (thin_ && (call.op == Op::kJoin || call.op >= Op::kClose)) return submit_as_thin(id, call.op);
   if (job_ended_) return calls.complete(id, {Status::kClosed});
+  if (is_write(call.op) && call.op != Op::kSettle) {
+    settle_old_tickets();
+    if (!writes_.has_room_for_doubt()) return calls.complete(id, {Status::kUnavailable});
+  }
   const Time began = reactor_.now() - waited;
   Time deadline = after(began, own_timeout(call)) + kGuestDeadline;
   if (is_patient(call.retry_for)) deadline -= kCallDeadline;
   if (call.op == Op::kWait) {
-    if (waits_ >= kMaxWaits) return calls.complete(id, {Status::kUnavailable});
+    if (waits_ >= (thin_ ? kMaxWaitsOfRank : kMaxWaits))
+      return calls.complete(id, {Status::kUnavailable});
     ++waits_;
     if (is_long_wait(call)) {
       deadline = after(began, call.timeout);
@@ -61,6 +67,18 @@ void Guest::submit(CallId id, Call&& call, Duration waited) {
     line(is_large).push(id, is_alone);
   } else if (!search_) {
     search();
+  }
+}
+
+void Guest::settle_old_tickets() {
+  for (const uint64_t ticket : writes_.take_old_tickets()) {
+    const auto done = [this, ticket](size_t, Outcome&& outcome) {
+      writes_.give_back_old_ticket(
+          ticket, outcome.status != Status::kUnknown && outcome.status != Status::kUnavailable);
+    };
+    const PendingCalls::Group own{.done = done, .is_machines = true};
+    submit(calls.add(Op::kSettle, std::make_shared<PendingCalls::Group>(own)),
+           {.op = Op::kSettle, .argument = ticket}, {});
   }
 }
 
