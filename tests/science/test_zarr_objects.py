@@ -152,6 +152,33 @@ def test_a_group_with_outdated_copies_drops_no_later_member(rank, zarr_format, r
     assert (sorted(group), group.attrs["title"]) == (["b"] if removes else ["a", "b"], "depths")
 
 
+def test_nodes_that_were_made_from_one_metadata_change_apart(rank):
+    made = dict(
+        zarr.create_hierarchy(store=rank.zarr("out"), nodes=dict.fromkeys("ab", GroupMetadata()))
+    )
+    made["a"].attrs["name"] = "a"
+    made["b"].attrs["name"] = "b"
+    assert [zarr.open_group(rank.zarr("out"))[name].attrs["name"] for name in "ab"] == ["a", "b"]
+
+
+@pytest.mark.skipif("rectilinear_chunks" not in zarr.config.get("array"), reason="older Zarr")
+def test_a_rectilinear_array_may_grow_but_not_be_cut_anew(rank):
+    def make(edges):
+        return zarr.create_array(
+            rank.zarr("out"), shape=(4,), chunks=[edges], dtype="i4", overwrite=True
+        )
+
+    with zarr.config.set({"array.rectilinear_chunks": True}):
+        old = make([1, 1, 2])
+        old.append([5])
+        old[:4] = 1
+        assert zarr.open_array(rank.zarr("out"))[:].tolist() == [1, 1, 1, 1, 5]
+        new = make([2, 1, 1])
+        with pytest.raises(holdfast.Conflict):
+            old[1] = 7
+        assert not new[:].any()
+
+
 def test_two_makers_of_a_hierarchy_must_agree(rank):
     class Overtaken(WrapperStore):
         async def set(self, key, value):

@@ -11,7 +11,7 @@ from zarr.core.group import GroupMetadata
 
 Document = dict[str, Any]
 COPIES = "consolidated_metadata"
-_NOTE = "_stored_attributes"  # Plain bytes, so that a pickle names no class of ours.
+_NOTE = "_stored_attributes"  # Of plain types, so that a pickle names no class of ours.
 _NOT_OF_CHUNKS = ("shape", "dimension_names")
 
 
@@ -32,16 +32,22 @@ def digest(attributes: object) -> bytes:
     return blake2b(text.encode(), digest_size=16).digest()
 
 
-def note_stored_attributes(metadata: Any, their_digest: bytes) -> None:
+def note_stored_attributes(node: Any, their_digest: bytes) -> None:
     """Zarr changes attributes in place before it saves them, and its other fields never."""
-    object.__setattr__(metadata, _NOTE, their_digest)
+    _notes(node)[node.store_path.path] = their_digest
 
 
-def stored_attributes(metadata: Any) -> bytes:
-    """The digest of those that it was read or last stored with. Arrays may share one `metadata`."""
-    if not hasattr(metadata, _NOTE):
-        note_stored_attributes(metadata, digest(metadata.attributes))
-    return bytes(getattr(metadata, _NOTE))
+def stored_attributes(node: Any) -> bytes:
+    """The digest of those that an array or group was read or last stored with."""
+    if (path := node.store_path.path) not in (notes := _notes(node)):
+        notes[path] = digest(node.metadata.attributes)
+    return notes[path]
+
+
+def _notes(node: Any) -> dict[str, bytes]:
+    """On the metadata, which the objects of one node may share, and so may several nodes."""
+    notes: dict[str, bytes] = vars(node.metadata).setdefault(_NOTE, {})
+    return notes
 
 
 def name_of_document(metadata: Any) -> str:
@@ -59,8 +65,25 @@ def has_same_layout(metadata: Any, stored: Document) -> bool:
 
 def has_same_encoding(metadata: Any, stored: Document) -> bool:
     """Whether the stored array would read this one's chunks rightly."""
-    grid = stored.get("chunk_grid", {}).get("name", "regular")  # Any other grows with its array.
-    return _are_alike(metadata, stored, (*_NOT_OF_CHUNKS, *["chunk_grid"] * (grid != "regular")))
+    if (edges := _edges(stored)) is None:
+        return _are_alike(metadata, stored, _NOT_OF_CHUNKS)
+    held = _edges(_spelt(metadata))  # Such a grid grows with its array.
+    if held is None or any(a != b for axis in zip(held, edges) for a, b in zip(*axis)):
+        return False
+    return _are_alike(metadata, stored, (*_NOT_OF_CHUNKS, "chunk_grid"))
+
+
+def _edges(document: Document) -> list[list[int]] | None:
+    """The lengths of a rectilinear grid's chunks along each axis. None for any other grid."""
+    axes = document.get("chunk_grid", {}).get("configuration", {}).get("chunk_shapes")
+    if axes is None:
+        return None
+    edges = []
+    for axis, length in zip(axes, document["shape"]):
+        runs = [[axis, -(-length // axis)]] if isinstance(axis, int) else axis
+        runs = [[run, 1] if isinstance(run, int) else run for run in runs]
+        edges.append([edge for edge, count in runs for _ in range(count)])
+    return edges
 
 
 def _are_alike(metadata: Any, stored: Document, ignored: tuple[str, ...]) -> bool:

@@ -57,7 +57,7 @@ def install() -> None:
 def _noting_attributes(method: Method) -> Method:
     def construct(node: Any, *args: Any, **kwargs: Any) -> None:
         method(node, *args, **kwargs)
-        stored_attributes(node.metadata)
+        stored_attributes(node)
 
     return construct
 
@@ -106,7 +106,7 @@ def _update_of(node: Any, new_attributes: object) -> Update:
         value = asyncio.run_coroutine_threadsafe((node.store_path / name).get(), loop).result()
         return None if value is None else parsed(value.to_bytes())
 
-    return Update(node.metadata, digest(new_attributes), read)
+    return Update(node, digest(new_attributes), read)
 
 
 async def _run(change: Change, node: Any, work: Awaitable[Any]) -> Any:
@@ -127,9 +127,9 @@ async def _run_update(change: Update, node: Any, work: Awaitable[Any]) -> Any:
     try:
         with changing(change):
             result = await work
-        note_stored_attributes(node.metadata, change.new_attributes)
+        note_stored_attributes(node, change.new_attributes)
     finally:
-        stored_attributes(node.metadata)  # An append that fails may have stored its shape.
+        stored_attributes(node)  # An append that fails may have stored its shape.
     await _consolidate_after(change, node)
     return result
 
@@ -166,7 +166,7 @@ def _updating(method: Method) -> Method:
 def _updating_attributes(method: Method) -> Method:
     async def update(node: Any, new_attributes: Any) -> Any:
         change = _update_of(node, {**node.metadata.attributes, **dict(new_attributes)})
-        is_same = change.new_attributes == stored_attributes(node.metadata)
+        is_same = change.new_attributes == stored_attributes(node)
         change.accepts_losses = is_same and not new_attributes
         return await _run_update(change, node, method(node, new_attributes))
 

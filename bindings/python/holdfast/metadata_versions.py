@@ -76,10 +76,10 @@ class Update(Change):
     accepts_losses = False
 
     def __init__(
-        self, metadata: Any, new_attributes: bytes, read: Callable[[str], Document | None]
+        self, node: Any, new_attributes: bytes, read: Callable[[str], Document | None]
     ) -> None:
-        self._metadata = metadata
-        self._attributes = stored_attributes(metadata)
+        self._metadata = node.metadata
+        self._attributes = stored_attributes(node)
         self.new_attributes = new_attributes  # Their digest.
         self._read_decoded = read
         self._lock = threading.Lock()

@@ -23,7 +23,9 @@ with holdfast.open(retry_for=60) as store:
 def scenario(place):
     def start(name):
         program = place.python(f"NAME = {name!r}" + JOB)
-        return place.ranks(3, program, **place.saving(dir=f"{place.root}/{name}", snapshot_every=3600))
+        return place.ranks(
+            3, program, **place.saving(dir=f"{place.root}/{name}", snapshot_every=3600)
+        )
 
     def codes_of(ranks):
         return [rank.wait(60) for rank in ranks]
