@@ -152,6 +152,33 @@ def test_a_group_with_outdated_copies_drops_no_later_member(rank, zarr_format, r
     assert (sorted(group), group.attrs["title"]) == (["b"] if removes else ["a", "b"], "depths")
 
 
+def test_nodes_that_were_made_from_one_metadata_change_apart(rank):
+    made = dict(
+        zarr.create_hierarchy(store=rank.zarr("out"), nodes=dict.fromkeys("ab", GroupMetadata()))
+    )
+    made["a"].attrs["name"] = "a"
+    made["b"].attrs["name"] = "b"
+    assert [zarr.open_group(rank.zarr("out"))[name].attrs["name"] for name in "ab"] == ["a", "b"]
+
+
+@pytest.mark.skipif("rectilinear_chunks" not in zarr.config.get("array"), reason="older Zarr")
+def test_a_rectilinear_array_may_grow_but_not_be_cut_anew(rank):
+    def make(edges):
+        return zarr.create_array(
+            rank.zarr("out"), shape=(4,), chunks=[edges], dtype="i4", overwrite=True
+        )
+
+    with zarr.config.set({"array.rectilinear_chunks": True}):
+        old = make([1, 1, 2])
+        old.append([5])
+        old[:4] = 1
+        assert zarr.open_array(rank.zarr("out"))[:].tolist() == [1, 1, 1, 1, 5]
+        new = make([2, 1, 1])
+        with pytest.raises(holdfast.Conflict):
+            old[1] = 7
+        assert not new[:].any()
+
+
 def test_two_makers_of_a_hierarchy_must_agree(rank):
     class Overtaken(WrapperStore):
         async def set(self, key, value):
@@ -194,7 +221,10 @@ def test_of_two_appends_of_xarray_one_changes_nothing(
 def test_dask_names_a_job_afresh_and_a_snapshot_alike(rank, tmp_path):
     zarr.create_array(rank.zarr("out"), data=numpy.ones(1))
     for store in rank.zarr("out"), WrapperStore(rank.zarr("out")):
-        assert tokenize(store) != tokenize(store)
+        before = tokenize(store, ensure_deterministic=True)
+        zarr.open_array(store, mode="r")
+        assert tokenize(store, ensure_deterministic=True) != before
     rank.snapshot(tmp_path / "saved").wait()
     saved = holdfast.open_snapshot(tmp_path / "saved").zarr("out")
-    assert tokenize(saved) == tokenize(saved)
+    before = tokenize(zarr.open_array(saved, mode="r").store)
+    assert tokenize(zarr.open_array(saved, mode="r").store) == before
