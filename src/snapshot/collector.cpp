@@ -45,6 +45,7 @@ PartCollector::PartCollector(Endpoint& endpoint, const std::string& staging, con
     }
     if (earlier && earlier->part.packs.empty()) remove_part(staging, earlier->part);
     earlier.reset();
+    progress.written_here.erase(range);
     pending_.push_back({range, Retrier(patience)});
     if (progress.troubled.contains(range)) start_stand_in(pending_.back());
   }
@@ -122,6 +123,7 @@ void PartCollector::record(Pending& pending, const Outcome& outcome) {
   for (const PartReport& report : reports) {
     if (report.state == PartState::kWritten && report.cut == cut) {
       keep(pending.range, report);
+      if (&report != reports.data()) progress_.written_here.insert(pending.range);
       pending.is_over = true;
       stalls_ = 0;
       return;
@@ -145,6 +147,9 @@ void PartCollector::keep(RangeId range, const PartReport& report) {
   progress_.written[range.value] = report;
   if (is_hasty(staging_)) return;
   std::optional<EarlierPart>& earlier = progress_.earlier[range.value];
+  if (earlier && report.has_met_damage && progress_.damaged.empty()) {
+    progress_.damaged = earlier->snapshot;
+  }
   if (earlier && earlier->snapshot.empty()) remove_part(staging_, earlier->part);
   earlier.reset();
   if (!report.part.packs.empty()) earlier = {"", report.part};

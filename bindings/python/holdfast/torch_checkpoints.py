@@ -10,6 +10,7 @@ import dataclasses
 import io
 import operator
 import pickle
+import threading
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -20,7 +21,6 @@ import torch.distributed as dist
 from torch.distributed.checkpoint import StorageReader, StorageWriter
 from torch.distributed.checkpoint.metadata import MetadataIndex, TensorStorageMetadata
 from torch.distributed.checkpoint.planner import LoadItemType, WriteItemType
-from torch.distributed.checkpoint.staging import BlockingAsyncStager
 
 from . import checkpoints
 from .arrays import whole_number
@@ -28,6 +28,7 @@ from .calls import Key
 from .errors import Conflict, InvalidArgument
 from .store import Store
 from .tensors import tensor_of
+from .torch_staging import Staging
 
 METADATA = "torch.metadata"
 READS_AT_ONCE = 8
@@ -76,6 +77,14 @@ class _Life:
         self.saved = store.checkpoints(name, parts=self.trainers.size + 1, keep=keep)
         # Only PyTorch's coordinator knows these steps.
         self.unfinished: set[int] = set()
+        self.savers: dict[int, threading.Thread] = {}  # Of those whose parts still take room.
+
+    def give_up_failed_saves(self) -> None:
+        """PyTorch tells a writer of no failure. A save is over once its thread has gone on."""
+        for step, thread in [*self.savers.items()]:
+            if thread is threading.current_thread() or not thread.is_alive():
+                self.saved._saved.give_up(step)
+                self.savers.pop(step, None)
 
 
 class _Trainers:
@@ -165,15 +174,12 @@ class _Written(NamedTuple):
     shapes: list[tuple[Any, Shape]]
 
 
-class _Writer(_OfOneStep, StorageWriter, BlockingAsyncStager):
-    """It puts nothing into a plan, as PyTorch may cache that for later saves.
-
-    It stages as PyTorch's own writer does. The default stager drops a conjugate's sign.
-    """
+class _Writer(_OfOneStep, StorageWriter, Staging):
+    """It puts nothing into a plan, as PyTorch may cache that for later saves."""
 
     def __init__(self, life: _Life, step: int) -> None:
         super().__init__(life.saved, step)
-        BlockingAsyncStager.__init__(self)
+        Staging.__init__(self)
         self._life = life
         self._trainers = life.trainers
 
@@ -185,6 +191,7 @@ class _Writer(_OfOneStep, StorageWriter, BlockingAsyncStager):
                 f"an earlier save of step {self._step} has failed, or still runs; "
                 "go on to the next step, or resume"
             )
+        self._life.give_up_failed_saves()
 
     def prepare_local_plan(self, plan: Any) -> Any:
         return plan
@@ -196,6 +203,7 @@ class _Writer(_OfOneStep, StorageWriter, BlockingAsyncStager):
                 "make them after init_process_group, and give both the same group"
             )
         self._life.unfinished.add(self._step)
+        self._life.savers[self._step] = threading.current_thread()
         return plans
 
     def write_data(self, plan: Any, planner: Any) -> Any:
@@ -206,7 +214,8 @@ class _Writer(_OfOneStep, StorageWriter, BlockingAsyncStager):
         return _finished(_Written(self._step, self._trainers.rank, shapes))
 
     def finish(self, metadata: Any, results: list[Any]) -> None:
-        if any(written.step != self._step for written in results):
+        if len(steps := {written.step for written in results}) > 1:
+            self._life.savers.update(dict.fromkeys(steps, threading.current_thread()))
             raise InvalidArgument("the processes are saving different steps; give all the same")
         _check_can_be_loaded(metadata, dict(each for one in results for each in one.shapes))
         metadata.storage_data = {
@@ -218,6 +227,7 @@ class _Writer(_OfOneStep, StorageWriter, BlockingAsyncStager):
         self._saved.put_fields(self._step, self._trainers.size, {METADATA: pickle.dumps(metadata)})
         self._check_became_whole(earlier)
         self._life.unfinished.discard(self._step)
+        self._life.savers.pop(self._step, None)
 
     def _check_became_whole(self, earlier: _Save | None) -> None:
         is_new = _latest_save(self._saved, self._step) not in (None, earlier)
