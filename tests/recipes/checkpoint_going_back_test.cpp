@@ -263,7 +263,7 @@ TEST(GoingBack, ARankThatMissedALifeDiscardsItsStepsOnlyOnceItHasResumed) {
     const std::vector<int64_t> plain(all.size(), kHighestStep);
     ModelProcess& away = *all.back();
     ASSERT_THAT(meet_at_most(model.job, all, plain), testing::Each(3));
-    away.process.die();
+    model.job.change_view({.silent = {away.process.member().value()}});
     ASSERT_THAT(meet_at_most(model.job, others, {1, 1, 1, 1, 1}), testing::Each(1));
     for (const int64_t step : {2, 3}) model.save(*all[0], step, 2);
     if (has_new_handle) away.free_handle();
@@ -273,7 +273,7 @@ TEST(GoingBack, ARankThatMissedALifeDiscardsItsStepsOnlyOnceItHasResumed) {
     }
     EXPECT_THAT(model.steps(), ElementsAre(1, 2, 3));
 
-    model.job.restart(away.process.member()->rank);
+    model.job.change_view({.resumed = {away.process.member().value()}});
     ASSERT_THAT(meet_at_most(model.job, all, plain), testing::Each(3));
     if (has_new_handle) away.free_handle();
     std::vector<int64_t> limits = plain;

@@ -255,7 +255,7 @@ TEST_F(Logs, AnErasureTakesRecordsAfterTheLengthAndSparesTheNextLog) {
 TEST_F(Logs, OneOfTwoErasuresCountsEachKeyThatTheLogHadAtItsEnd) {
   for (const int64_t trimmed : {0, 2, 5}) {
     job_.table.clear();
-    RecordLog log(process_, "n");
+    RecordLog log(process_, name_);
     for (int record = 0; record < 5; ++record) log.append("old");
     RecipeRemains first("n");
     RecipeRemains second("n");

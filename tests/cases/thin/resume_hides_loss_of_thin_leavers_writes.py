@@ -7,6 +7,7 @@ from compiled import job
 from place import verdict
 
 # Thin rank 5 writes and leaves, before or after the first snapshot. Then all other ranks die.
+# If their deaths are far apart, the launcher runs rank 5 again, which then repeats its write.
 PROGRAM = """
 import os, signal, sys, time, holdfast
 store = holdfast.open()
@@ -23,6 +24,9 @@ if os.environ["HOLDFAST_RESTARTS"] == "0":
     store.barrier("left")
     time.sleep(0.5)
     os.kill(os.getpid(), signal.SIGKILL)
+if store.rank == 5:
+    store.put("result", b"5")
+    print("written again")
 store.close()
 """
 
@@ -31,12 +35,13 @@ def run(moment):
     with tempfile.TemporaryDirectory() as folder:
         settings = {"storers": 2, "snapshot_dir": folder, "snapshot_every": 5}
         options = ["--ranks-per-node=3", "--respawn"]
-        code, _, said = job(4, sys.executable, "-c", PROGRAM, moment, options=options, **settings)
-    return code, said
+        code, out, said = job(4, sys.executable, "-c", PROGRAM, moment, options=options, **settings)
+    return code, out, said
 
 
-code, said = run("after")
-if code != 1 or "may lack the last writes of 1 thin rank" not in said:
+code, out, said = run("after")
+is_told = code == 1 and "may lack the last writes of 1 thin rank" in said
+if not is_told and (code, out) != (0, "written again\n"):
     verdict(f"with the write lost, the job ended with {code}: {said}")
-code, said = run("before")
+code, _, said = run("before")
 verdict(f"with the write saved, the job ended with {code}: {said}" if code != 0 else None)
