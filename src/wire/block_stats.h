@@ -15,6 +15,7 @@ struct BlockStats {
   uint64_t coded = 0;
   uint64_t coded_bytes = 0;
   uint64_t uncounted = 0;     // Those for which the figures below are out of date.
+  uint64_t thin = 0;          // Promise 1 holds for them, but the odds at 5% do not.
   uint64_t unsafe = 0;        // Not lost, but the loss of two nodes or a domain could take them.
   uint64_t out_of_reach = 0;  // Those of the unsafe with too few fragments on ranks that are up.
   uint64_t lost = 0;
@@ -26,14 +27,14 @@ struct BlockStats {
   uint32_t counted_ranges =
       0;             // Those whose primaries have all their heads, and have counted them.
   Epoch counted_in;  // The oldest view of those counts.
-  HOLDFAST_FIELDS(coded, coded_bytes, uncounted, unsafe, out_of_reach, lost, lost_keys,
+  HOLDFAST_FIELDS(coded, coded_bytes, uncounted, thin, unsafe, out_of_reach, lost, lost_keys,
                   fewest_spare, fragments, fragment_bytes, counted_ranges, counted_in)
 
   void add(const BlockStats& other) {
     using Self = BlockStats;
     for (const auto figure :
-         {&Self::coded, &Self::coded_bytes, &Self::uncounted, &Self::unsafe, &Self::out_of_reach,
-          &Self::lost, &Self::fragments, &Self::fragment_bytes}) {
+         {&Self::coded, &Self::coded_bytes, &Self::uncounted, &Self::thin, &Self::unsafe,
+          &Self::out_of_reach, &Self::lost, &Self::fragments, &Self::fragment_bytes}) {
       this->*figure += other.*figure;
     }
     if (other.counted_ranges > 0 && (counted_ranges == 0 || other.counted_in < counted_in)) {

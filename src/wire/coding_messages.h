@@ -76,8 +76,8 @@ struct ScatterOrder {
 };
 
 // kSlow is only advice, as in Scatter::is_slower_than_copies. The scatter goes on until its stripe
-// is dropped.
-enum class ScatterResult : uint8_t { kSafe, kFull, kFailed, kSlow, kLast = kSlow };
+// is dropped. kThin is a stripe at Level::kThin, whose other keepers are not worth waiting for.
+enum class ScatterResult : uint8_t { kSafe, kFull, kFailed, kSlow, kThin, kLast = kThin };
 
 struct Scattered {
   Term term;

@@ -64,10 +64,45 @@ RC_GTEST_PROP(Codes, SurviveAnyFaultWithoutAnyOneKeeper, ()) {
       rest.erase(std::ranges::find(rest, slowest));
       const auto left = static_cast<uint32_t>(fewest_keepers_left(layout, rest));
       RC_ASSERT(left >= choice->code.data);
+      RC_ASSERT(level_of(layout, choice->code.data, rest) == Level::kFull);
       RC_ASSERT(survives_faults(layout, left, rest));
       RC_ASSERT(!survives_faults(layout, left + 1, rest));
     }
   }
+}
+
+RC_GTEST_PROP(Codes, NeverHaveLargerFragmentsOnMoreNodes, ()) {
+  const Layout layout = pick_uneven_layout();
+  const std::vector<Rank> down = pick_casualties(layout);
+  const auto is_up = [&](Rank rank) { return std::ranges::count(down, rank) == 0; };
+  for (const RangeId range : layout.distinct_crews()) {
+    const Code on_fewer = choose_code(layout, range, is_up).value_or(CodeChoice{}).code;
+    RC_ASSERT(choose_code(layout, range, everyone).value_or(CodeChoice{}).code.data >=
+              on_fewer.data);
+  }
+}
+
+TEST(Codes, DoWithoutKeepersThatWouldOnlyAddParity) {
+  const auto launch = std::make_shared<const Layout>(uniform_sites(12, 1, 4), 0);
+  std::vector<Move> moves;
+  for (uint32_t rank = 8; rank < 12; ++rank) {
+    Site spare = launch->site_of({0});
+    spare.node = "spare" + std::to_string(rank);
+    moves.push_back({{rank}, spare});
+  }
+  const auto choice = choose_code(*Layout::with_moves(launch, moves), {0}, everyone);
+  EXPECT_EQ(describe_codes({choice.value_or(CodeChoice{}).code}), "3+5");
+}
+
+TEST(Levels, OfSixteenPlusNineOn2000Nodes) {
+  const Layout layout(uniform_sites(2000, 1, 0), 0);
+  const auto with = [&](size_t rows) {
+    return level_of(layout, 16, layout.crew_of({0}).first(rows));
+  };
+  EXPECT_EQ(with(24), Level::kFull);
+  EXPECT_EQ(with(23), Level::kThin);
+  EXPECT_EQ(with(18), Level::kThin);
+  EXPECT_EQ(with(17), Level::kCritical);
 }
 
 TEST(Codes, OfEvenJobs) {

@@ -29,6 +29,11 @@ TEST_F(SafetyOfCodedJob, BlocksDecideThoughEveryRangeIsWhole) {
   EXPECT_TRUE(with(counted({.lost = 1})).is_any_lost());
 }
 
+TEST_F(SafetyOfCodedJob, AThinBlockIsNotSafeButHoldsNoLauncherUp) {
+  EXPECT_EQ(with(counted({.thin = 1})).state(), Safety::State::kDegraded);
+  EXPECT_TRUE(with(counted({.thin = 1})).is_repaired());
+}
+
 TEST_F(SafetyOfCodedJob, ASilentPrimaryMayHaveBlocks) {
   BlockStats blocks = counted();
   --blocks.counted_ranges;

@@ -1,5 +1,6 @@
 // A put leaves slow keepers out, and 5% of a large job's nodes then die.
 #include "protocol/kademlia/odds.h"
+#include "testing/sim/checks/fragments.h"
 #include "tests/sim/coded_job.h"
 
 namespace holdfast::sim {
@@ -40,11 +41,9 @@ class ThinStripe : public testing::Test {
     while (job.put(block).status != Status::kOk) ASSERT_LT(++tries, 10);
   }
 
-  bool keeps_odds() {
-    const Head head = job.head();
-    const auto rows = static_cast<uint32_t>(job.stripes()[head.name]);
-    return keeps_the_odds(job.cluster.layout(), rows, rows - head.data_rows);
-  }
+  // These two go by the fragments that keepers really have.
+  bool keeps_odds() { return !job.head().rows.empty() && find_unsafe_block(job.cluster).empty(); }
+  size_t spare_rows() { return job.stripes()[job.head().name] - job.head().data_rows; }
 
   void keep_waiting_for_processor(Rank rank) {
     const Span pause = 20ms + dice.up_to(40ms);
@@ -76,14 +75,33 @@ TEST_F(ThinStripe, OfSilentKeepersOutlivesDeathsJustAfterTheirReturn) {
   job.pass(8s);
   job.faults.apply(FaultKind::kKill, victims, 1h);
   job.pass(5s);
-  ASSERT_FALSE(job.reads(job.primary(), block)) << "If bug 4800 is fixed, expect the block.";
-  GTEST_SKIP() << "Expected to fail: bug 4800.";
+  EXPECT_TRUE(job.reads(job.primary(), block));
 }
 
-TEST_F(ThinStripe, OfSilentKeepersIsRewrittenThoughTheJobIsBusy) {
-  job.faults.apply(FaultKind::kPause, absent, 4s);
+TEST_F(ThinStripe, IsCodedAgainForTheKeepersThatThePutReaches) {
+  job.faults.drop_large_packets({job.client(), job.primary()}, absent, kForGood);
+  put_until_stored();
+  EXPECT_TRUE(keeps_odds());
+  EXPECT_EQ(job.count("block_stored_whole"), 0);
+}
+
+TEST_F(ThinStripe, IsNeverRewrittenIntoAThinnerOne) {
+  put_until_stored();
+  job.pass(1s);
+  job.faults.drop_large_packets({job.primary()}, absent, kForGood);
+  job.faults.apply(FaultKind::kKill, victims, kForGood);
+  const size_t before = spare_rows();
+  for (int step = 0; step < 100; ++step) {
+    job.pass(100ms);
+    ASSERT_GE(spare_rows(), before);
+  }
+  EXPECT_TRUE(keeps_odds());
+}
+
+TEST_F(ThinStripe, OfDeadKeepersIsRewrittenThoughTheJobIsBusy) {
   put_until_stored();
   job.pass(8s);
+  job.faults.apply(FaultKind::kKill, absent, kForGood);
   ASSERT_FALSE(keeps_odds());
   // The primary sees a queue in the round trips of its calls.
   keep_waiting_for_processor(job.primary());
@@ -93,6 +111,39 @@ TEST_F(ThinStripe, OfSilentKeepersIsRewrittenThoughTheJobIsBusy) {
     job.pass(500ms);
   }
   EXPECT_TRUE(keeps_odds());
+}
+
+TEST(UnconfirmedRows, DoNotPutOffTheRewriteOfABlockThatTwoCrashesCouldLose) {
+  Job shape = CodedScript::job();
+  shape.sites = uniform_sites(16, 1, 0);
+  CodedScript job(shape);
+  ASSERT_EQ(job.put(CodedScript::block(1)).status, Status::kOk);
+  job.faults.drop_large_packets({job.client()}, job.plain_keepers(2), kForGood);
+  ASSERT_EQ(job.put(CodedScript::block(2)).status, Status::kOk);
+  ASSERT_EQ(job.head().sure.size(), job.head().data_rows + 2);
+  job.pass(3s);
+  job.faults.apply(FaultKind::kKill, {job.holder(1)}, kForGood);
+  ASSERT_NE(find_unsafe_block(job.cluster), "");
+  job.pass(1s);
+  EXPECT_EQ(find_unsafe_block(job.cluster), "");
+}
+
+TEST(ASettle, DoesNotConfirmABlockThatIsLost) {
+  CodedScript job;
+  ASSERT_EQ(job.put(CodedScript::block(1)).status, Status::kOk);
+  const Ranks keepers = job.plain_keepers(7);
+  const StripeName first = job.head().name;
+  const Rank writer = job.client();
+  const auto put = job.start(writer, Op::kPut, CodedScript::block(2));
+  job.until([&] { return job.head().name != first; });
+  job.cluster.network().break_connection(job.cluster.process(job.primary()),
+                                         job.cluster.process(writer), Lane::kSmall);
+  job.faults.apply(FaultKind::kKill, keepers, 100ms);
+  const Outcome unknown = job.finish(put);
+  ASSERT_EQ(unknown.status, Status::kUnknown);
+  job.pass(5s);
+  EXPECT_EQ(job.finish(job.start(writer, Op::kSettle, "", unknown.ticket)).status,
+            Status::kUnknown);
 }
 
 }  // namespace

@@ -62,9 +62,7 @@ TEST_F(UnsafeCrews, DoNotWaitForIdleProcessors) {
 
 TEST_F(UnsafeCrews, DoNotWaitForADelayThatRepairHasNotCaused) {
   job.faults.obstruct(all, all, 40ms, kForGood);
-  const std::string unsafe = lose_a_domain();
-  ASSERT_NE(unsafe, "") << "All were safe. If bug 4542 is fixed, expect that.";
-  GTEST_SKIP() << "Expected to fail: bug 4542. " << unsafe;
+  EXPECT_EQ(lose_a_domain(), "");
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "protocol/kademlia/codes.h"
 #include "protocol/kademlia/odds.h"
 #include "protocol/membership/view/announcements.h"
 #include "protocol/membership/view/crew_image.h"
@@ -169,10 +170,11 @@ void assess_ranges(const Reading& now, const Safety& safety, HealthReport& healt
   const Outage outage = outage_of(view);
   health["ranges"]["in_doubt"] = outage.in_doubt;
   health["ranges"]["undecidable"] = outage.undecidable;
-  health["survives"] = {{"nodes", std::max<size_t>(fewest_copies, 1) - 1},
-                        {"any_domain", domains_known(layout) && fewest_domains >= 2},
-                        {"five_percent_nodes", five_percent},
-                        {"five_percent_loss_chance", std::min(chance, 1.0)}};
+  health["survives"] = {
+      {"nodes", std::max<size_t>(fewest_copies, 1) - 1},
+      {"any_domain", domains_known(layout) && has_domains(layout) && fewest_domains >= 2},
+      {"five_percent_nodes", five_percent},
+      {"five_percent_loss_chance", std::min(chance, 1.0)}};
 }
 
 }  // namespace

@@ -54,6 +54,7 @@ void assess_blocks(const Reading& now, const Safety& safety, HealthReport& healt
                       {"fragments", blocks.fragments},
                       {"fragment_bytes", blocks.fragment_bytes},
                       {"uncounted", blocks.uncounted},
+                      {"thin", blocks.thin},
                       {"unsafe", blocks.unsafe},
                       {"unavailable", blocks.out_of_reach},
                       {"lost", blocks.lost}};

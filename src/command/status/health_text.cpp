@@ -55,6 +55,11 @@ std::string headline_of_blocks(const HealthReport& health) {
     return fmt::format("DEGRADED: every key is usable, but {} are short of fragments.",
                        blocks("unsafe"));
   }
+  if (health["blocks"]["thin"] != 0) {
+    return fmt::format(
+        "DEGRADED: every key is usable, but {} have too few fragments for the odds at 5%.",
+        blocks("thin"));
+  }
   if (health["blocks"]["uncounted"] == 0) return "";
   return fmt::format("DEGRADED: the fragments of {} have yet to be counted.", blocks("uncounted"));
 }
@@ -200,8 +205,11 @@ std::string repair(const HealthReport& health) {
   const uint64_t missing = count(health, "ranges", "missing_copies");
   const uint64_t under_way = count(health, "repair", "copies_under_way");
   if (missing == 0 && under_way == 0) {
-    if (health.contains("blocks") && health["blocks"]["unsafe"] != 0) {
-      return fmt::format("{} blocks to rewrite, {}/s", count(health, "blocks", "unsafe"),
+    const uint64_t blocks = health.contains("blocks") ? count(health, "blocks", "unsafe") +
+                                                            count(health, "blocks", "thin")
+                                                      : 0;
+    if (blocks > 0) {
+      return fmt::format("{} blocks to rewrite, {}/s", blocks,
                          in_bytes(count(health, "repair", "bytes_per_second")));
     }
     return health["ranges"]["in_one_domain"] == 0 ? "nothing to do"

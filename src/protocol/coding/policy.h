@@ -29,13 +29,17 @@ inline std::optional<CodeChoice> code_in(const View& view, RangeId range) {
   return choose_code(view.layout(), range, [&](Rank rank) { return view.takes_roles(rank); });
 }
 
-// Whether those rows would still give the block after the loss of any two nodes or one domain.
-inline bool survives_faults(const Layout& layout, const Head& head, RowSet rows) {
+inline Keepers keepers_in(const Head& head, RowSet rows) {
   Keepers keepers;
   for (uint32_t row = 0; row < head.rows.size(); ++row) {
     if (rows.has(row)) keepers.push_back(head.rows[row].keeper.rank);
   }
-  return survives_faults(layout, head.data_rows, keepers);
+  return keepers;
+}
+
+// With just those rows, whether or not their keepers count.
+inline Level level_of(const Layout& layout, const Head& head, RowSet rows) {
+  return level_of(layout, head.data_rows, keepers_in(head, rows));
 }
 
 // Whether the keeper is up and staying. One that is leaving stores no new fragment.
@@ -60,8 +64,19 @@ inline RowSet rows_that_outstay(const View& view, const Head& head, RowSet rows,
   });
 }
 
+inline Level level_in(const View& view, const Head& head, RowSet confirmed) {
+  return level_of(view.layout(), head, rows_that_count(view, head, confirmed));
+}
+
+// Whether promise 1 holds for it.
 inline bool is_safe(const View& view, const Head& head, RowSet confirmed) {
-  return survives_faults(view.layout(), head, rows_that_count(view, head, confirmed));
+  return level_in(view, head, confirmed) >= Level::kThin;
+}
+
+// What a put is acknowledged at. A restore must fit into the memory that its snapshot came from,
+// and its blocks are still on disk, so it leaves the odds to repair.
+inline Level level_of_puts(const View& view) {
+  return view.restoring() ? Level::kThin : Level::kFull;
 }
 
 // An origin offers to scatter or gather, unless it has lately failed to reach enough keepers,

@@ -5,9 +5,6 @@ namespace {
 
 // A safe stripe does without the keepers that have been silent for so long.
 constexpr Duration kAwaitSilentKeeper = kHoldUp / 4;
-// One that keeps the odds of loss waits so long for those that are slow, or two slow links would
-// make every put of a crew late.
-constexpr Duration kAwaitSlowKeepers = kHoldUp;
 // It waits only a moment for the last keeper, which may still get its fragment afterwards.
 constexpr Duration kAwaitLastKeeper = 2 * kLeastQueueDelay;
 // Where processors are short, a keeper may be silent for so many wake-ups. To give up on it would
@@ -30,7 +27,7 @@ bool Scatter::serves_stragglers() const {
 
 bool Scatter::may_succeed() const {
   return !result_ || (result_ == ScatterResult::kSafe &&
-                      is_safe(*parts_.context.view, task_.head, task_.head.sure));
+                      level_in(*parts_.context.view, task_.head, task_.head.sure) == Level::kFull);
 }
 
 // The coder's own row, if it has one, crosses no link.
@@ -78,7 +75,8 @@ void Scatter::encode(int64_t& work) {
   parts_.context.count("block_coded");
   encoder_.reset();
   task_.block = {};
-  pace_ = ScatterPace(parts_.context.now);
+  coded_at_ = parts_.context.now;
+  pace_ = ScatterPace(coded_at_);
 }
 
 void Scatter::note_word(Row& row) {
@@ -98,7 +96,9 @@ void Scatter::excuse(Row& row) {
 
 void Scatter::on_full(uint32_t row) {
   with_room_.remove(row);
-  if (!task_.terms.may_leave_out_full || !is_safe(*parts_.context.view, task_.head, with_room_)) {
+  const View& view = *parts_.context.view;
+  const Level least = task_.terms.is_rewrite ? Level::kThin : level_of_puts(view);
+  if (!task_.terms.may_leave_out_full || level_in(view, task_.head, with_room_) < least) {
     end(ScatterResult::kFull);
   }
 }
@@ -197,12 +197,11 @@ Time Scatter::judge() {
     });
   };
   // While any bytes get through, the silent keepers' pieces may only be queued behind them.
-  const auto kept_or_expected = [&] {
-    const Duration patience = kHoldUp + context.slack() +
-                              slack_for(kWakeUpsOfKeeper, context.lateness.shortage(context.now));
-    return kept_or_heard_within(patience, pace_.last());
-  };
-  if (!is_safe(*context.view, head, head.sure)) {
+  const Duration patience = kHoldUp + context.slack() +
+                            slack_for(kWakeUpsOfKeeper, context.lateness.shortage(context.now));
+  const auto kept_or_expected = [&] { return kept_or_heard_within(patience, pace_.last()); };
+  const Level level = level_in(*context.view, head, head.sure);
+  if (level < Level::kThin) {
     if (!is_safe(*context.view, head, kept_or_expected())) {
       context.count("scatter_failed");
       end(ScatterResult::kFailed);
@@ -210,16 +209,18 @@ Time Scatter::judge() {
     return std::min(next, report_stall());
   }
   safe_since_ = std::min(safe_since_, context.now);
-  // A keeper that is left out may never get its fragment, and 5% of a large job are many nodes.
-  const uint32_t kept = rows_that_count(*context.view, head, head.sure).size();
-  if (!keeps_the_odds(context.layout(), kept, kept - head.data_rows) &&
-      kept_or_expected() != head.sure) {
-    return next;
+  if (level == Level::kThin) {
+    // To code the block again for the others would take about as long as they have taken.
+    const Time until = safe_since_ + std::max(safe_since_ - coded_at_, patience + slack);
+    if (kept_or_expected() != head.sure && context.now < until) return std::min(next, until);
+    context.count("scatter_ended_thin");
+    end(ScatterResult::kThin);
+    return kNever;
   }
   // A store that left out its fullest keeper would grow past what its snapshot can be restored to.
   const bool lacks_one =
       head.sure.size() + 1 == head.rows.size() && (seem_full_.bits & ~head.sure.bits) == 0;
-  const Time until = (lacks_one ? last_kept_ + kAwaitLastKeeper : safe_since_ + kAwaitSlowKeepers) +
+  const Time until = (lacks_one ? last_kept_ + kAwaitLastKeeper : safe_since_ + kHoldUp) +
                      2 * context.lateness.when_busy(context.now);
   if (kept_or_heard_within(kAwaitSilentKeeper) != head.sure && context.now < until) {
     return std::min(next, until);

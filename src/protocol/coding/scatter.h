@@ -13,9 +13,8 @@ namespace holdfast::core {
 // Codes one block, and gets its fragments to the keepers that its primary has chosen. It runs at
 // the primary or at the write's origin.
 //
-// It ends once the stripe is safe and no keeper is worth waiting for, or when it cannot be made
-// safe. Timers decide only which of those it is. Until the stripe keeps the odds of loss, every
-// keeper that answers is worth waiting for.
+// It ends well once the stripe has its full margin and no keeper is worth waiting for. Otherwise it
+// ends thin, or fails if not even promise 1 holds. Timers decide only which of those it is.
 class Scatter {
  public:
   struct Task {
@@ -84,6 +83,7 @@ class Scatter {
   RowSet seem_full_;  // By their keepers' word.
   RowSet with_room_ = RowSet::all();
   ScatterPace pace_;
+  Time coded_at_;
   Time last_kept_;
   Time safe_since_ = kNever;
   Time ended_;

@@ -10,11 +10,25 @@
 
 namespace holdfast::core {
 
-// A code keeps the chance that a random 5% of nodes take any block below this, even with one keeper
-// of each crew missing.
+// Blocks at Level::kFull keep the chance that a random 5% of nodes take any of them below this.
 inline constexpr double kMostChanceOfBlockLoss = 1.0 / 4000;
 
 using Keepers = absl::InlinedVector<Rank, kMostRows>;
+
+// What a block would survive. Promise 1 holds from kThin on, and the odds at 5% only at kFull.
+enum class Level : uint8_t {
+  kCritical,  // Two crashes could lose it, or it has too few rows already.
+  kUnsafe,    // The loss of a domain could.
+  kThin,
+  kFull,
+};
+
+// The one judge of a block that has a row on each of `keepers`, which are of one crew.
+Level level_of(const Layout& layout, uint32_t data_rows, std::span<const Rank> keepers);
+
+// For Layout::margin_of, in a job whose crews have `seats` together. It counts hits on the whole
+// crew, so it holds whichever keepers each block lacks, and however many data rows it has.
+uint32_t margin_for_odds(uint32_t nodes, uint32_t crew_size, uint32_t seats);
 
 struct CodeChoice {
   Code code;
@@ -22,28 +36,28 @@ struct CodeChoice {
 };
 
 // How to code a block of `range` on the `eligible` ranks of its crew. Nothing if whole copies would
-// take no more memory. It survives_faults() without any one of its keepers.
+// take no more memory. It is at Level::kFull without any one of its keepers.
 std::optional<CodeChoice> choose_code(const Layout& layout, RangeId range,
                                       absl::FunctionRef<bool(Rank)> eligible);
 
 // A code for keepers that are short of memory, and fewer than the crew has. It has one more data
 // row than `usual`, and so is as safe and as large as a block that has lost one keeper. Nothing if
-// that would not survive_faults(), or if the whole crew has no such code.
+// that would be below Level::kFull, or if the whole crew has no such code.
 std::optional<CodeChoice> leaner_code(const Layout& layout, RangeId range, CodeChoice usual);
 
 // Whether a job codes its blocks. One that has asked for a number of copies does not, and nor does
 // one of a shape for which coding does not pay.
 bool codes_blocks(const Layout& layout, uint32_t asked_copies);
 
-// The most of `keepers` that any two nodes have, or any one domain if the job has several.
+// Whether the job promises to survive the loss of a domain. One that was launched in a single
+// domain never does, as neither its placement nor its memory was planned for that.
+bool has_domains(const Layout& layout);
+
+// The most of `keepers` that any two nodes have, or any one domain if the job has_domains().
 uint32_t most_lost_to_a_fault(const Layout& layout, std::span<const Rank> keepers);
 
 // Whether those are all on one node, or in one domain if the job has several.
 bool is_one_fault(const Layout& layout, std::span<const Rank> ranks);
-
-// Whether the chance that a random 5% of nodes take any key would stay below kMostChanceOfLoss, if
-// every block had only `rows`, of which it can do without `spare`.
-bool keeps_the_odds(const Layout& layout, uint32_t rows, uint32_t spare);
 
 // Whether `data_rows` of `keepers` are left after the loss of any two nodes or any one domain.
 inline bool survives_faults(const Layout& layout, uint32_t data_rows,

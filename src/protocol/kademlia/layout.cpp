@@ -10,6 +10,7 @@
 #include <stdexcept>
 
 #include "base/placed_as.h"
+#include "protocol/kademlia/codes.h"
 #include "protocol/kademlia/copies.h"
 #include "protocol/kademlia/groups.h"
 #include "protocol/kademlia/mirrors.h"
@@ -149,6 +150,15 @@ void Layout::arrange_for(uint32_t copies) {
   distinct_crews_ = find_distinct_crews(*this);
   crew_seats_ = 0;
   for (const RangeId range : distinct_crews_) crew_seats_ += crew_of(range).size();
+  find_margins();
+}
+
+void Layout::find_margins() {
+  margins_.clear();
+  for (const RangeId range : distinct_crews_) {
+    const auto [margin, is_new] = margins_.try_emplace(crew_of(range).size());
+    if (is_new) margin->second = margin_for_odds(node_count(), margin->first, crew_seats_);
+  }
 }
 
 std::shared_ptr<const Layout> Layout::with_moves(const std::shared_ptr<const Layout>& layout,
@@ -158,6 +168,7 @@ std::shared_ptr<const Layout> Layout::with_moves(const std::shared_ptr<const Lay
   if (!moved->launch_) moved->launch_ = layout;
   moved->moves_ = std::move(moves);
   moved->number_hardware();
+  moved->find_margins();
   take_usual_sizes(moved->domains_, moved->launch_->domains_);
   take_usual_sizes(moved->nodes_, moved->launch_->nodes_);
   moved->domain_share_ =

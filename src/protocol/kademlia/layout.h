@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -88,6 +89,10 @@ class Layout {
   // sizes.
   [[nodiscard]] const std::vector<RangeId>& distinct_crews() const { return distinct_crews_; }
   [[nodiscard]] uint32_t crew_seats() const { return crew_seats_; }
+  // How many spare fragments a block of the range needs to keep the odds at 5%.
+  [[nodiscard]] uint32_t margin_of(RangeId range) const {
+    return margins_.at(crew_of(range).size());
+  }
 
   // Visits ranks by rising XOR distance from `target`, until `visit` returns false.
   void walk(KademliaId target, absl::FunctionRef<bool(Rank)> visit) const;
@@ -132,6 +137,7 @@ class Layout {
 
   void number_hardware();
   void arrange_for(uint32_t copies);
+  void find_margins();
   uint32_t assign_ids(const IdOrder& order, uint32_t begin, uint32_t end, uint64_t prefix,
                       uint32_t bits);
 
@@ -148,6 +154,7 @@ class Layout {
   std::vector<uint32_t> crew_starts_;
   std::vector<RangeId> distinct_crews_;
   uint32_t crew_seats_ = 0;
+  std::map<size_t, uint32_t> margins_;  // By the size of the crew.
   Block root_;
   std::shared_ptr<const NodeGroups> node_groups_;
   std::shared_ptr<const Mirrors> mirrors_;      // Null in a job of one section.

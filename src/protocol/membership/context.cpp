@@ -10,10 +10,9 @@ bool Context::meets_queues() const {
 Time Context::background_turn_at(Time since, BackgroundBudget::Work work) const {
   const Duration most =
       work == BackgroundBudget::Work::kMessages ? 2 * kMostQueueDelay : kMostQueueDelay;
-  // A block in danger does not wait for idle processors, though busy ones slow round trips too.
   const Duration for_processors = kLegsOfCall * lateness.usual();
   const bool sees_queue = work == BackgroundBudget::Work::kBlocksInDanger
-                              ? queue() - for_processors > most
+                              ? queue_of_repair() > most
                               : queue() > most || for_processors > kMostQueueDelay;
   return background.turn_at({self.rank, layout().size(), sees_queue}, work, since, now);
 }

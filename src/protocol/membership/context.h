@@ -87,6 +87,10 @@ struct Context {
   [[nodiscard]] Duration queue() const {
     return congestion.peak(now) - kLegsOfCall * least_round_trip;
   }
+  // The part of that which rewrites may have added. Busy processors slow round trips too.
+  [[nodiscard]] Duration queue_of_repair() const {
+    return background.added_by_repair(queue() - kLegsOfCall * lateness.usual(), now);
+  }
   // As BackgroundBudget::turn_at. Work that no view makes due at all ranks needs no `since`.
   [[nodiscard]] Time background_turn_at(
       Time since = Time::min(),

@@ -34,7 +34,8 @@ bool BlockCensus::is_current() const {
 
 Time BlockCensus::next_count_at() const {
   if (!last_ || !is_current()) return rested_at_;
-  if (last_->blocks.unsafe + last_->lost.size() > 0) return rested_at_ + kRestInTrouble;
+  if (last_->blocks.thin + last_->blocks.unsafe + last_->lost.size() > 0)
+    return rested_at_ + kRestInTrouble;
   const bool may_have_changed = last_->committed != replica_.committed() &&
                                 last_->blocks.fewest_spare != BlockStats{}.fewest_spare;
   return may_have_changed ? std::max(rested_at_, first_commit_at_) + kRestAfterWrites : kNever;
@@ -54,6 +55,7 @@ void BlockCensus::on_commit(const Entry& entry) {
       count.lost[entry.key] = entry.result.version;
     } else if (head) {
       note_spare_rows(*head, count.blocks);
+      if (stripes_.level_of(*head) == Level::kThin) ++count.blocks.thin;
     }
   }
 }
@@ -74,13 +76,14 @@ void BlockCensus::begin() {
 }
 
 void BlockCensus::count(const Head& head, Fingerprint row, Count& count) const {
-  const bool is_safe = stripes_.is_safe(head);
-  if (!is_safe && stripes_.is_lost(head)) {
+  const Level level = stripes_.level_of(head);
+  if (level < Level::kThin && stripes_.is_lost(head)) {
     count.lost[std::move(row.key)] = row.version;
     return;
   }
   note_spare_rows(head, count.blocks);
-  if (is_safe) return;
+  if (level == Level::kThin) ++count.blocks.thin;
+  if (level >= Level::kThin) return;
   ++count.blocks.unsafe;
   const View& view = *services_.context.view;
   const RowSet present = stripes_.rows_within_reach(head);

@@ -28,6 +28,10 @@ Members keepers_of(const Head& head, RowSet rows) {
   return keepers;
 }
 
+bool is_stored(std::optional<ScatterResult> result) {
+  return result == ScatterResult::kSafe || result == ScatterResult::kThin;
+}
+
 // A row's bytes depend only on the block and the number of data rows. So a keeper that is given the
 // row that it had needs none sent.
 void keep_rows_in_place(const Head& old, Head& head) {
@@ -52,6 +56,36 @@ const CodeChoice* CodedWrites::code() {
   const uint64_t ample = services_.context.settings.memory_budget / kBudgetPerAmpleRoom;
   return view.restoring() || services_.room_beside_live().later < ample ? &*lean_choice_
                                                                         : &*choice_;
+}
+
+bool CodedWrites::can_be_full(const Head& head) const {
+  return level_in(*services_.context.view, head, RowSet::all()) == Level::kFull;
+}
+
+// In an overload others are late each time. Before the block would take twice its usual room, or go
+// to whole copies, a put tries those again that it left out earlier. A rewrite has no deadline, so
+// it gives up.
+std::optional<CodeChoice> CodedWrites::code_without_missing(const Pending& pending) const {
+  const View& view = *services_.context.view;
+  const Head& head = pending.stripe.head;
+  const Keepers answered = keepers_in(head, head.sure);
+  const Keepers missing = keepers_in(head, {~head.sure.bits});
+  std::optional<CodeChoice> choice = choose_code(view.layout(), term_.range, [&](Rank rank) {
+    return view.takes_roles(rank) && std::ranges::count(answered, rank) > 0;
+  });
+  if (choice && choice_ && 2 * choice->code.data >= choice_->code.data) return choice;
+  if (is_rewrite(pending.request.write_id())) return std::nullopt;
+  return choose_code(view.layout(), term_.range, [&](Rank rank) {
+    return view.takes_roles(rank) && std::ranges::count(missing, rank) == 0;
+  });
+}
+
+// A block that is only thin waits for its keepers, unless the view leaves too few for any code.
+bool CodedWrites::may_store_whole(const Pending& pending) const {
+  if (pending.is_optional) return false;
+  if (!choice_ || !is_rewrite(pending.request.write_id())) return true;
+  const std::optional<Head> old = stripes_.head_of(pending.request.key);
+  return !old || !stripes_.is_safe(*old);
 }
 
 bool CodedWrites::was_too_slow(std::string_view key, uint32_t checksum) const {
@@ -140,7 +174,7 @@ CodedWrites::Stripe CodedWrites::take_failed_try(const std::string& key, const H
   const auto found = std::ranges::find_if(failed_, [&](const FailedTry& each) {
     const Head& head = each.stripe.head;
     return head.digest == block.digest && head.size == block.size && each.key == key &&
-           is_safe(*services_.context.view, head, RowSet::all());
+           can_be_full(head);
   });
   if (found == failed_.end()) return {};
   services_.context.count("stripe_resumed");
@@ -163,8 +197,7 @@ CodedWrites::Stripe CodedWrites::new_stripe(const Pending& pending, const CodeCh
   }
   std::optional<StripeName> mends;
   if (is_rewrite(pending.request.write_id())) {
-    const std::optional<Row> row = replica_.table.find(pending.request.key);
-    const std::optional<Head> old = row ? row->head() : std::nullopt;
+    const std::optional<Head> old = stripes_.head_of(pending.request.key);
     if (old && old->data_rows == block.data_rows) {
       keep_rows_in_place(*old, block);
       mends = old->name;
@@ -224,7 +257,7 @@ void CodedWrites::begin(WriteId id, Pending& pending) {
       pending.result = ScatterResult::kFailed;
       return;
     }
-    stripe = new_stripe(pending, *choice);
+    stripe = new_stripe(pending, pending.narrower ? *pending.narrower : *choice);
   }
   if (pending.offer) {
     context.count("scatter_by_origin");
@@ -296,14 +329,24 @@ bool CodedWrites::on_failed(WriteId id, Pending& pending, std::vector<Request>& 
     return begin_again(id, pending, ready);
   }
   const bool has_stripe = pending.stripe.hold != nullptr;
+  if (has_stripe && is_stored(pending.result) && stripes_.is_safe(pending.stripe.head)) {
+    // A narrower stripe would not improve one that has its margin.
+    if (pending.is_optional && stripes_.head_of(pending.request.key)) return true;
+    pending.narrower = code_without_missing(pending);
+    if (pending.narrower) {
+      context.count("stripe_narrowed");
+      return begin_again(id, pending, ready);
+    }
+  }
   if (has_stripe && !is_safe(*context.view, pending.stripe.head, RowSet::all())) {
+    pending.narrower.reset();
     return begin_again(id, pending, ready);
   }
   if (pending.offer) {
     context.count("scatter_taken_over");
     keep_for_repeat(pending);
     pulls_.push_back(std::move(pending.pull));
-  } else if (!pending.is_optional) {
+  } else if (may_store_whole(pending)) {
     context.count("block_stored_whole");
     if (has_stripe && pending.stripe.made_in == context.view->epoch()) {
       whole_until_ = context.now + kPromisedBound;
@@ -353,7 +396,7 @@ bool CodedWrites::advance(WriteId id, Pending& pending, std::vector<Request>& re
     }
     if (ends_full(pending)) {
       request.value = Value::refused(pending.stripe.head.size);
-    } else if (pending.result == ScatterResult::kSafe && stripes_.is_safe(pending.stripe.head)) {
+    } else if (is_stored(pending.result) && stripes_.may_order(request, pending.stripe.head)) {
       request.value.note_stored();  // So that the receiver does not keep it for a repeat.
       request.value = value_of(pending.stripe.head);
       request.room = std::make_shared<std::pair<BlockRoom::Ticket, Stripes::Hold>>(

@@ -13,9 +13,10 @@ namespace holdfast::core {
 // Turns the writes of blocks into writes of heads, as Staging does for whole copies. It names each
 // stripe and chooses its keepers, and has the origin scatter the block or does so here.
 //
-// If the origin cannot reach enough keepers, the block is pulled and scattered from here. If this
-// rank cannot either, it is stored in whole copies. So is the block of a lone writer whose link is
-// slow for its fragments. Rewrites codes those blocks later.
+// A stripe that lacks too many rows for the odds is begun again, for the keepers that answered.
+// If the origin cannot reach enough even for promise 1, the block is pulled and scattered from
+// here. If this rank cannot either, it is stored in whole copies. So is the block of a lone writer
+// whose link is slow for its fragments. Rewrites codes those blocks later.
 class CodedWrites {
  public:
   struct Write {
@@ -24,7 +25,7 @@ class CodedWrites {
     // For a block that is still at its origin: the offer, and what pulls it here after all.
     std::optional<BlockHandle> offer;
     std::function<void()> pull;
-    bool is_optional = false;  // A rewrite of a block that is safe as it is.
+    bool is_optional = false;  // A rewrite of a block that is whole, or has its full margin.
   };
 
   CodedWrites(const Services& services, const Replica& replica, const Pipeline& pipeline,
@@ -70,6 +71,7 @@ class CodedWrites {
     bool is_slow = false;                 // Its origin has said so.
     bool is_set_aside = false;            // As in Stripes.
     uint32_t most_data_rows = kMostRows;  // Fewer, once it has met too many full keepers.
+    std::optional<CodeChoice> narrower;   // Without the keepers that have left a stripe thin.
   };
   // The stripe of a write that was never ordered. A repeat of the write goes on with it.
   struct FailedTry {
@@ -83,6 +85,9 @@ class CodedWrites {
     Time until;
   };
 
+  [[nodiscard]] bool can_be_full(const Head& head) const;
+  [[nodiscard]] std::optional<CodeChoice> code_without_missing(const Pending& pending) const;
+  [[nodiscard]] bool may_store_whole(const Pending& pending) const;
   [[nodiscard]] Stripe take_failed_try(const std::string& key, const Head& block);
   [[nodiscard]] Stripe new_stripe(const Pending& pending, const CodeChoice& choice);
   [[nodiscard]] KeepTerms terms_for(const Pending& pending) const;

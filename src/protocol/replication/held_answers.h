@@ -7,15 +7,16 @@
 namespace holdfast::core {
 
 // Keepers may fail between a head's ordering and its answer, above all if another primary ordered
-// it. So a write is acknowledged only while its head is safe, or once that has been replaced.
+// it. So a write is acknowledged only while its head has its full margin, or once that has been
+// replaced.
 class HeldAnswers {
  public:
   HeldAnswers(const Services& services, const Replica& replica, const Stripes& stripes,
               Rewrites& rewrites)
       : services_(services), replica_(replica), stripes_(stripes), rewrites_(rewrites) {}
 
-  // Answers a committed write, now or later. A settle only asks what has happened, so it does not
-  // wait for a block that cannot be rewritten.
+  // Answers a committed write, now or later. A settle does not wait for a block that cannot be
+  // rewritten. Its answer is kUnknown then, as the write has happened but may not last.
   void answer(ReturnPath path, Outcome outcome, bool is_settle);
   void send_back() {  // As in Primary.
     for (Held& held : held_) services_.replier.send_back(std::move(held.path));
@@ -30,8 +31,9 @@ class HeldAnswers {
     Time until;  // Its origin has asked again by then.
   };
 
-  [[nodiscard]] bool is_safe_with_leavers(const Head& head) const;
-  [[nodiscard]] bool must_wait(const Outcome& outcome, bool is_settle);
+  [[nodiscard]] Level level_with_leavers(const Head& head) const;
+  // Nothing if it must wait.
+  [[nodiscard]] std::optional<Outcome> answer_for(const Outcome& outcome, bool is_settle);
 
   const Services& services_;
   const Replica& replica_;

@@ -145,7 +145,7 @@ void Primary::take_coded_writes() {
 // A keeper may have failed, or been told that it can leave, while the head waited for its turn.
 void Primary::cancel_if_unsafe(Request& request) const {
   const std::optional<Head> head = head_in(request.value);
-  if (head && !stripes_.is_safe(*head)) request.cancel();
+  if (head && !stripes_.may_order(request, *head)) request.cancel();
 }
 
 void Primary::on(Member from, const Inventory& inventory) {

@@ -11,7 +11,7 @@ constexpr Duration kScanStepPause = std::chrono::microseconds(200);
 // and calls fail for the network's queue, it rests in between.
 Duration rest_after_rewrite(const Context& context) {
   constexpr int kRestPerQueue = 32;
-  const Duration queue = context.queue() - Context::kLegsOfCall * context.lateness.usual();
+  const Duration queue = context.queue_of_repair();
   return std::clamp(kRestPerQueue * (queue - 2 * kMostQueueDelay), Duration::zero(),
                     kLongestRewritePause);
 }
@@ -23,7 +23,7 @@ Time Rewrites::ready_at(Urgency urgency) const {
   const Time paced = std::max({paused_until_, rests_until_, services_.repair.rewrite_rate.free_at(),
                                services_.repair.rate.free_at() + kSetbackPause});
   using enum BackgroundBudget::Work;
-  return std::max(paced, urgency <= Urgency::kStoredThin
+  return std::max(paced, urgency <= Urgency::kThin
                              ? services_.context.background_turn_at(unsafe_since_, kBlocksInDanger)
                              : services_.context.background_turn_at(due_since_, kBlocks));
 }
@@ -84,9 +84,7 @@ void Rewrites::write(Job& job, const Value& block) {
   context.stats.repair_bytes_sent += block.size();
   writes_.add({.request = std::move(request),
                .room = std::move(room),
-               .is_optional = job.need.urgency == Urgency::kStoredThin ||
-                              job.need.urgency == Urgency::kImprovable ||
-                              job.need.urgency == Urgency::kNarrow});
+               .is_optional = is_optional(job.need.urgency)});
 }
 
 void Rewrites::keep_and_write(Job& job, Head head, const Value& block) {
@@ -140,7 +138,7 @@ Time Rewrites::tick() {
   }
   if (!takes_writes_) return kNever;
   if (line_.empty() && !job_) due_since_ = context.now;
-  const auto is_unsafe = [](const Need& need) { return need.urgency <= Urgency::kStoredThin; };
+  const auto is_unsafe = [](const Need& need) { return need.urgency <= Urgency::kThin; };
   if ((line_.empty() || !is_unsafe(*line_.begin())) && !(job_ && is_unsafe(job_->need))) {
     unsafe_since_ = context.now;
   }
@@ -150,9 +148,8 @@ Time Rewrites::tick() {
   if (job_ && advance(*job_)) end(*std::exchange(job_, std::nullopt));
   const Time begin_at = job_ ? kNever : begin_next();
   if (scan_from_ || walk_from_) return context.now + kScanStepPause;
-  return std::min({begin_at, ask_at, scan_at_, walk_at_,
-                   fresh_.empty() ? kNever : fresh_.begin()->second,
-                   job_ ? context.now + kSetbackPause : kNever});
+  return std::min(
+      {begin_at, ask_at, scan_at_, walk_at_, job_ ? context.now + kSetbackPause : kNever});
 }
 
 }  // namespace holdfast::core

@@ -38,12 +38,15 @@ class Rewrites {
     kAwaited,
     kCritical,    // Two more crashes could lose it, or it is unsafe without a leaving keeper.
     kUnsafe,      // Even if the keepers that have lately fallen silent return.
-    kStoredThin,  // It is safe, but never had enough fragments for the odds. Paced like kUnsafe.
-    kInDoubt,     // It is critical or unsafe, unless those keepers return.
-    kImprovable,  // It is safe, but thin. Or it is whole and could be coded.
+    kThin,        // It is outside the odds, even then. It is paced like kUnsafe.
+    kInDoubt,     // It is one of those three, unless those keepers return.
+    kImprovable,  // A third fault after two could lose it. Or it is whole and could be coded.
     kNarrow,      // More keepers could share it, or it could take less of each.
     kOutOfReach,  // It can be gathered only if suspended keepers answer.
   };
+  static constexpr bool is_optional(Urgency urgency) {
+    return urgency == Urgency::kImprovable || urgency == Urgency::kNarrow;
+  }
   struct Need {
     Urgency urgency;
     uint32_t spare_rows = 0;
@@ -67,10 +70,11 @@ class Rewrites {
   [[nodiscard]] RowSet rows_lately_silent(const Head& head, Duration span);
   [[nodiscard]] std::optional<Urgency> danger_to(const Head& head, RowSet present, RowSet hopeful);
   [[nodiscard]] RowSet hopeful_rows(const Head& head, RowSet present);
-  [[nodiscard]] bool is_thin(const Head& head, RowSet rows);
+  [[nodiscard]] bool lacks_slack(const Head& head, RowSet rows) const;
   [[nodiscard]] std::optional<Need> need_of(const Row& row);
   [[nodiscard]] std::optional<Urgency> gain_from(const CodeChoice& choice, const Head& head,
                                                  RowSet rows);
+  [[nodiscard]] std::optional<Need> need_of(StripeName name);
   void consider(StripeName name);
   Time rescue_last_copies();
   void on_view();
@@ -94,9 +98,8 @@ class Rewrites {
   uint64_t denials_ = 0;  // As in Stripes, at the last look.
   bool takes_writes_ = true;
   std::vector<StripeName> committed_;  // Since the last tick.
-  // Until then keepers may yet confirm the rows that they had not: of any head, and of new ones.
-  Time listed_by_;
-  std::map<StripeName, Time> fresh_;
+  // Work that can wait leaves keepers until then to list the rows that they delivered late.
+  Time improve_from_;
   Time scan_at_ = kNever;
   std::optional<StripeName> scan_from_;
   Time walk_at_ = kNever;
@@ -111,7 +114,7 @@ class Rewrites {
   Time paused_until_ = Time::min();
   Time rests_until_ = Time::min();  // Unless the block is critical.
   Time due_since_;                  // The line has not been empty since.
-  Time unsafe_since_;               // It has had an unsafe block since.
+  Time unsafe_since_;               // It has had an unsafe or thin block since.
 };
 
 }  // namespace holdfast::core

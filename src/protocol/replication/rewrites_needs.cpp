@@ -1,15 +1,13 @@
 // Which of a range's blocks need rewriting, and how soon.
 #include "protocol/replication/rewrites.h"
 
-#include "protocol/kademlia/odds.h"
-
 namespace holdfast::core {
 namespace {
 
 constexpr int kHeadsScannedAtOnce = 256;
 constexpr int kRowsWalkedAtOnce = 4096;
 // By then a keeper that runs has listed its fragments, even if it had to wait for its turn.
-constexpr Duration kAwaitInventories = BackgroundBudget::kRound + 2 * kPromisedBound;
+constexpr Duration kImprovementDelay = BackgroundBudget::kRound + 2 * kPromisedBound;
 // One missing keeper is within the odds that codes are chosen for, and is not worth the traffic.
 constexpr uint32_t kMissingKeepersWorthARewrite = 2;
 // Keepers that fall silent within this time have one cause.
@@ -35,7 +33,7 @@ Rewrites::Rewrites(const Services& services, const Replica& replica, Stripes& st
       writes_(writes),
       term_(term),
       ask_for_room_(std::move(ask_for_room)),
-      listed_by_(services.context.now + kAwaitInventories) {}
+      improve_from_(services.context.now + kImprovementDelay) {}
 
 // It has the heads scanned again when that ends.
 bool Rewrites::lasts_until(Time end) {
@@ -94,20 +92,22 @@ RowSet Rewrites::rows_lately_silent(const Head& head, Duration span) {
 std::optional<Rewrites::Urgency> Rewrites::danger_to(const Head& head, RowSet present,
                                                      RowSet hopeful) {
   const Context& context = services_.context;
-  const auto is_below_floor = [&](RowSet more) {
-    return RowSet{present.bits | more.bits}.size() + 1 < head.data_rows + kHoldersToServe;
+  const RowSet confirmed = stripes_.confirmed(head);
+  const auto level_with = [&](RowSet rows, RowSet more) {
+    return level_of(context.layout(), head, {(rows.bits | more.bits) & confirmed.bits});
   };
-  const auto is_unsafe = [&](RowSet more) {
-    return !survives_faults(context.layout(), head, RowSet{hopeful.bits | more.bits});
-  };
-  if (!is_below_floor({}) && !is_unsafe({})) return std::nullopt;
-  if (is_below_floor(rows_lately_silent(head, kLongestFreeze))) return Urgency::kCritical;
-  return is_unsafe(rows_lately_silent(head, context.settings.repair_delay + kLongestDoubtOfCut))
-             ? Urgency::kUnsafe
-             : Urgency::kInDoubt;
+  const bool is_critical = level_with(present, {}) == Level::kCritical;
+  if (!is_critical && level_with(hopeful, {}) == Level::kFull) return std::nullopt;
+  if (level_with(present, rows_lately_silent(head, kLongestFreeze)) == Level::kCritical) {
+    return Urgency::kCritical;
+  }
+  const Level at_best = level_with(
+      hopeful, rows_lately_silent(head, context.settings.repair_delay + kLongestDoubtOfCut));
+  if (at_best < Level::kThin) return Urgency::kUnsafe;
+  return at_best == Level::kThin ? Urgency::kThin : Urgency::kInDoubt;
 }
 
-// The rows that count, or may soon.
+// The confirmed rows whose keepers count, or may soon.
 RowSet Rewrites::hopeful_rows(const Head& head, RowSet present) {
   const Context& context = services_.context;
   const View& view = *context.view;
@@ -116,8 +116,7 @@ RowSet Rewrites::hopeful_rows(const Head& head, RowSet present) {
   return head.rows_where([&](uint32_t row) {
     const Member keeper = head.rows[row].keeper;
     if (!view.is_current(keeper) || view.is_leaving(keeper.rank)) return false;
-    if (!confirmed.has(row) && !fresh_.contains(head.name) && !lasts_until(listed_by_))
-      return false;
+    if (!confirmed.has(row)) return false;
     if (present.has(row)) return true;
     return awaits_silent && view.state(keeper.rank).keeps_its_places() &&
            lasts_until(services_.absence_of(keeper.rank).noticed + context.settings.repair_delay);
@@ -156,32 +155,25 @@ std::optional<Rewrites::Need> Rewrites::need_of(const Row& row) {
   if (const auto danger = danger_to(*head, present, hopeful)) return need(*danger, spare_rows);
   const std::optional<Urgency> gain =
       choice != nullptr ? gain_from(*choice, *head, hopeful) : std::nullopt;
-  return gain ? std::optional(need(*gain, spare_rows)) : std::nullopt;
+  const bool may_be_listed = (up.bits & ~stripes_.confirmed(*head).bits) != 0;
+  if (!gain || (may_be_listed && lasts_until(improve_from_))) return std::nullopt;
+  return need(*gain, spare_rows);
 }
 
-// Whether a block that is safe on `rows` has too little margin all the same: for the manual's odds,
-// or for a third fault after two. Its code was chosen so that one fault leaves enough.
-bool Rewrites::is_thin(const Head& head, RowSet rows) {
+// Whether a third fault after two could lose it. Its code was chosen so that one fault leaves
+// enough.
+bool Rewrites::lacks_slack(const Head& head, RowSet rows) const {
   const Layout& layout = services_.context.layout();
-  if (!keeps_the_odds(layout, rows.size(), rows.size() - head.data_rows)) return true;
-  Keepers kept;
-  Keepers missing;
-  for (uint32_t row = 0; row < head.rows.size(); ++row) {
-    (rows.has(row) ? kept : missing).push_back(head.rows[row].keeper.rank);
-  }
-  return !is_one_fault(layout, missing) && !survives_faults(layout, head.data_rows + 1, kept);
+  return !is_one_fault(layout, keepers_in(head, {~rows.bits})) &&
+         !survives_faults(layout, head.data_rows + 1, keepers_in(head, rows));
 }
 
-// For a block that is safe on `rows`.
+// For a block that has its full margin on `rows`.
 std::optional<Rewrites::Urgency> Rewrites::gain_from(const CodeChoice& choice, const Head& head,
                                                      RowSet rows) {
   const uint32_t keepers = rows.size();
-  if (head.data_rows + choice.code.parity > keepers && is_thin(head, rows)) {
-    // One that its put left outside the odds must not wait for the job to be idle.
-    const uint32_t stored = RowSet{rows.bits | stripes_.confirmed(head).bits}.size();
-    return keeps_the_odds(services_.context.layout(), stored, stored - head.data_rows)
-               ? Urgency::kImprovable
-               : Urgency::kStoredThin;
+  if (head.data_rows + choice.code.parity > keepers && lacks_slack(head, rows)) {
+    return Urgency::kImprovable;
   }
   if (choice.keepers.size() >= keepers + kMissingKeepersWorthARewrite &&
       head.data_rows + choice.code.parity > keepers) {
@@ -195,12 +187,16 @@ std::optional<Rewrites::Urgency> Rewrites::gain_from(const CodeChoice& choice, c
   return std::nullopt;
 }
 
-void Rewrites::consider(StripeName name) {
+std::optional<Rewrites::Need> Rewrites::need_of(StripeName name) {
   const HeadIndex::Keys& keys = replica_.table.heads().keys();
   const auto key = keys.find(name);
   const std::optional<Row> row =
       key != keys.end() ? replica_.table.find(key->second) : std::nullopt;
-  if (std::optional<Need> need = row ? need_of(*row) : std::nullopt) line_.insert(std::move(*need));
+  return row ? need_of(*row) : std::nullopt;
+}
+
+void Rewrites::consider(StripeName name) {
+  if (std::optional<Need> need = need_of(name)) line_.insert(std::move(*need));
 }
 
 void Rewrites::hurry(StripeName name) {
@@ -229,11 +225,7 @@ void Rewrites::on_commit(const Entry& entry) {
   if (!stores(entry.effect) || !context.view->codes_blocks()) return;
   if (entry.value.is_block()) walk_at_ = std::min(walk_at_, context.now + kExpectedBack);
   const std::optional<Head> head = head_in(entry.value);
-  if (!head) return;
-  if (head->sure.size() < head->rows.size() && head->name.maker == context.self) {
-    fresh_[head->name] = context.now + kAwaitInventories;
-  }
-  committed_.push_back(head->name);
+  if (head) committed_.push_back(head->name);
 }
 
 void Rewrites::on_view() {
@@ -249,10 +241,15 @@ void Rewrites::on_view() {
 void Rewrites::scan_heads() {
   const Time now = services_.context.now;
   const HeadIndex::Keys& keys = replica_.table.heads().keys();
-  for (const StripeName name : std::exchange(committed_, {})) consider(name);
-  // This rank's names rise with time.
-  while (!fresh_.empty() && now >= fresh_.begin()->second)
-    consider(fresh_.extract(fresh_.begin()).key());
+  for (const StripeName name : std::exchange(committed_, {})) {
+    std::optional<Need> need = need_of(name);
+    // The keepers that a new stripe lacks are still late, or about to list their rows.
+    if (need && is_optional(need->urgency)) {
+      scan_at_ = std::min(scan_at_, now + kImprovementDelay);
+    } else if (need) {
+      line_.insert(std::move(*need));
+    }
+  }
   if (std::exchange(denials_, stripes_.denials()) != stripes_.denials()) scan_at_ = now;
   if (!scan_from_ && now >= scan_at_) {
     scan_at_ = kNever;

@@ -61,8 +61,27 @@ RowSet Stripes::confirmed(const Head& head) const {
   return {(head.sure.bits | found->second.listed.bits) & ~found->second.renounced.bits};
 }
 
-bool Stripes::is_safe(const Head& head) const {
-  return core::is_safe(*services_.context.view, head, confirmed(head));
+Level Stripes::level_of(const Head& head) const {
+  return level_in(*services_.context.view, head, confirmed(head));
+}
+
+std::optional<Head> Stripes::head_of(std::string_view key) const {
+  const std::optional<Row> row = replica_.table.find(key);
+  return row ? row->head() : std::nullopt;
+}
+
+int64_t Stripes::spare_rows_of(const Head& head) const {
+  return int64_t{rows_that_count(*services_.context.view, head, confirmed(head)).size()} -
+         head.data_rows;
+}
+
+bool Stripes::may_order(const Request& write, const Head& head) const {
+  const Level level = level_of(head);
+  if (!is_rewrite(write.write_id())) return level >= level_of_puts(*services_.context.view);
+  if (level != Level::kThin) return level == Level::kFull;
+  const std::optional<Head> old = head_of(write.key);
+  return old &&
+         std::pair(level_of(*old), spare_rows_of(*old)) < std::pair(level, spare_rows_of(head));
 }
 
 RowSet Stripes::rows_within_reach(const Head& head) const {
@@ -155,6 +174,7 @@ void Stripes::note_listed(Member from, FragmentName name) {
     reports_[name.stripe].listed.add(row);
   } else if (name.row == kRenouncedRow && !reports_[name.stripe].renounced.has(row)) {
     ++denials_;
+    if (head.sure.has(row)) services_.context.count("confirmed_fragment_renounced");
     Reports& reports = reports_[name.stripe];
     reports.renounced.add(row);
     reports.round = pipeline_.want_round();

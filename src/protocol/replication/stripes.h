@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "protocol/kademlia/codes.h"
 #include "protocol/replication/pipeline.h"
 
 namespace holdfast::core {
@@ -39,7 +40,12 @@ class Stripes {
   [[nodiscard]] std::optional<Stored> find(StripeName name) const;
   // The rows that their keepers have confirmed, to the coder or since. Those may be down now.
   [[nodiscard]] RowSet confirmed(const Head& head) const;
-  [[nodiscard]] bool is_safe(const Head& head) const;
+  [[nodiscard]] Level level_of(const Head& head) const;  // By those that count.
+  [[nodiscard]] bool is_safe(const Head& head) const { return level_of(head) >= Level::kThin; }
+  [[nodiscard]] std::optional<Head> head_of(std::string_view key) const;  // The committed one.
+  // Whether that write may have the new stripe for its value. A rewrite that falls short of a put
+  // must keep promise 1 and gain some margin. So it leaves no block worse, and cannot loop.
+  [[nodiscard]] bool may_order(const Request& write, const Head& head) const;
   [[nodiscard]] RowSet rows_within_reach(const Head& head) const;  // Those on keepers that are up.
   [[nodiscard]] bool is_within_reach(const Head& head) const {
     return rows_within_reach(head).size() >= head.data_rows;
@@ -83,6 +89,7 @@ class Stripes {
   [[nodiscard]] bool is_in_table(StripeName name) const {
     return replica_.table.heads().keys().contains(name);
   }
+  [[nodiscard]] int64_t spare_rows_of(const Head& head) const;
   [[nodiscard]] bool has_only_tail();
   [[nodiscard]] bool is_lost_without(const Head& head, RowSet missing) const;
   [[nodiscard]] bool is_being_rewritten(StripeName name) const;

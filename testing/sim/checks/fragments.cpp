@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/coding/keeper.h"
+#include "protocol/coding/policy.h"
 #include "protocol/kademlia/odds.h"
 #include "protocol/replication/replica.h"
 #include "testing/sim/checks/players.h"
@@ -26,7 +27,7 @@ RowSet rows_kept(Cluster& cluster, const Head& head) {
   });
 }
 
-// Counted here, and not by survives_faults, so that a mistake there cannot hide itself.
+// Counted here, and not by level_of, so that a mistake there cannot hide itself.
 bool outlives_any_fault(const Layout& layout, const Head& head, RowSet rows) {
   std::vector<uint32_t> by_node(layout.node_count() + 1);
   std::vector<uint32_t> by_domain(layout.domain_count());
@@ -39,6 +40,17 @@ bool outlives_any_fault(const Layout& layout, const Head& head, RowSet rows) {
   const bool has_domains = std::min(layout.domain_count(), layout.at_launch().domain_count()) > 1;
   return rows.size() >= head.data_rows + std::max(by_node[0] + by_node[1],
                                                   has_domains ? std::ranges::max(by_domain) : 0);
+}
+
+// As if every crew had a block with so few spare rows, on any of its keepers.
+bool is_within_odds(const Layout& layout, const Head& head, RowSet rows) {
+  const auto crew = static_cast<uint32_t>(layout.crew_of({head.rows[0].keeper.rank.value}).size());
+  const uint32_t nodes = layout.node_count();
+  return rows.size() >= head.data_rows &&
+         chance_of_hits(nodes, std::min({crew, nodes, uint32_t{kMostRows}}),
+                        rows.size() - head.data_rows + 1) *
+                 layout.crew_seats() / crew <=
+             kMostChanceOfBlockLoss;
 }
 
 std::string describe_block(const std::string& key, const Head& head) {
@@ -148,7 +160,9 @@ double worst_chance_of_loss(Cluster& cluster, RangeId range) {
 std::string find_unsafe_block(Cluster& cluster) {
   for (const auto& [key, head] : all_latest_heads(cluster)) {
     const RowSet kept = rows_kept(cluster, head);
-    if (kept.size() >= head.data_rows && !outlives_any_fault(cluster.view().layout(), head, kept)) {
+    const Layout& layout = cluster.view().layout();
+    if (kept.size() >= head.data_rows &&
+        !(outlives_any_fault(layout, head, kept) && is_within_odds(layout, head, kept))) {
       return fmt::format("{} has only rows {:b}", describe_block(key, head), kept.bits);
     }
   }
@@ -202,8 +216,8 @@ void FragmentRules::on_send(const Process& from, Member to, const Envelope& enve
     if (request->is_commit() && is_put(request->op)) {
       puts_[{request->path.origin, request->path.number}] = request->key;
     }
-    // Its origin now asks only whether the write has happened.
-    if (request->op == Op::kSettle) puts_.erase({request->path.origin, request->path.number});
+  } else if (const auto* append = std::get_if<Append>(&message)) {
+    for (const Entry& entry : append->entries) check_ordered(from, entry);
   } else if (const auto* reply = std::get_if<Reply>(&message)) {
     for (RangeId id; reply->outcome.is_lost && id.value < cluster_.layout().size();
          id = id.next()) {
@@ -278,6 +292,33 @@ void FragmentRules::check_range(RangeId range) {
                                                describe_block(key, head)));
     }
   }
+}
+
+// A head is judged when its maker first sends it, by the rows that had been confirmed.
+void FragmentRules::check_ordered(const Process& primary, const Entry& entry) {
+  const std::optional<Head> head = head_in(entry.value);
+  if (!head || head->name.maker != primary.member() || !ordered_.insert(head->name).second) return;
+  const View& view = primary.peer().view();
+  const Layout& layout = view.layout();
+  const RangeId range = layout.range_of(entry.key);
+  // A move since the ordering may have changed what those rows survive.
+  if (!layout.moves().empty()) return;
+  const auto improves = [&] {
+    const Table* table = primary.peer().table(range);
+    const std::optional<Row> row = table != nullptr ? table->find(entry.key) : std::nullopt;
+    const std::optional<Head> old = row ? row->head() : std::nullopt;
+    if (!old) return false;
+    const RowSet left = rows_that_count(view, *old, old->sure);
+    return !outlives_any_fault(layout, *old, left) ||
+           left.size() + head->data_rows < head->sure.size() + old->data_rows;
+  };
+  if (outlives_any_fault(layout, *head, head->sure) &&
+      (is_within_odds(layout, *head, head->sure) ||
+       (is_rewrite(entry.id) ? improves() : view.restoring()))) {
+    return;
+  }
+  throw Violation("thin head", fmt::format("{} is ordered with rows {:b}",
+                                           describe_block(entry.key, *head), head->sure.bits));
 }
 
 // A primary cannot know of a death that its view lacks.

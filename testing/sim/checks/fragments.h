@@ -32,11 +32,12 @@ double worst_chance_of_loss(Cluster& cluster, RangeId range);
 bool needs_leaver(Cluster& cluster, RangeId range, Member leaver);
 
 // These two describe one such thing, or return nothing.
-std::string find_unsafe_block(Cluster& cluster);  // Readable, but not after every promised fault.
+std::string find_unsafe_block(Cluster& cluster);     // Readable, but outside promise 1 or the odds.
 std::string find_leaked_fragment(Cluster& cluster);  // No head names it.
 
-// No latest head has been dropped, or lacks a confirmed fragment on a keeper that runs. A put is
-// answered only while its block would survive every promised fault. And no process leaves or is
+// No latest head has been dropped, or lacks a confirmed fragment on a keeper that runs. A head is
+// ordered only within the odds, or if it improves on the one that it rewrites. A put or its settle
+// is answered only while its block would survive every promised fault. And no process leaves or is
 // replaced while a block needs its fragment.
 class FragmentRules final : public Observer {
  public:
@@ -49,6 +50,7 @@ class FragmentRules final : public Observer {
 
  private:
   void check_range(RangeId range);
+  void check_ordered(const Process& primary, const Entry& entry);
   void check_answer(const Process& primary, const std::string& key, Version version);
   void on_drop(const Drop& drop, Epoch epoch);
   void on_need_answer(Member to, const NeedAnswer& answer);
@@ -57,6 +59,7 @@ class FragmentRules final : public Observer {
 
   Cluster& cluster_;
   ViewPtr last_;
+  std::set<StripeName> ordered_;
   std::set<StripeName> dropped_;
   std::set<StripeName> in_doubt_;          // Those of them that the user may accept as old values.
   std::set<StripeName> dropped_in_doubt_;  // Nothing has shown that these were no longer current.

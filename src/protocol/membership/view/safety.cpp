@@ -87,7 +87,8 @@ Safety::State Safety::state_of_reads() const {
   const auto note = [&](bool applies, State state) {
     if (applies) worst = std::max(worst, state);
   };
-  note(blocks_.unsafe + blocks_.uncounted > 0 || !are_blocks_counted_, State::kDegraded);
+  note(blocks_.thin + blocks_.unsafe + blocks_.uncounted > 0 || !are_blocks_counted_,
+       State::kDegraded);
   note(is_council_short(), State::kDegraded);
   note(blocks_.out_of_reach > 0, State::kUnavailable);
   note(blocks_.lost > 0, State::kLost);
