@@ -9,6 +9,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
+uint64_t blocks_outside_odds(const core::Stats& stats) {
+  return stats.blocks.thin + stats.blocks.unsafe + stats.blocks.lost;
+}
+
 // Adds one process's samples, turning its running totals into ticks. Returns its last figures.
 core::Stats add_samples(const fs::path& file, bool is_first_process, Timeline& timeline) {
   core::Stats before;
@@ -19,12 +23,15 @@ core::Stats add_samples(const fs::path& file, bool is_first_process, Timeline& t
     if (is_first && is_first_process) {
       timeline.held_bytes += sample.stats.primary_bytes;
       before = sample.stats;
+      if (const uint64_t blocks = blocks_outside_odds(sample.stats); blocks > 0) {
+        timeline.findings.add({Flaw::kThin, "", fmt::format("{} blocks of one rank were outside the odds after storing", blocks)});
+      }
     }
     is_first = false;
     if (sample.index == Sample::kNoTick) continue;
     sample.tick.requests_sent = sample.stats.requests_sent - before.requests_sent;
     sample.tick.repair_bytes = sample.stats.repair_bytes_received - before.repair_bytes_received;
-    sample.tick.unsafe_blocks = sample.stats.blocks.unsafe + sample.stats.blocks.lost;
+    sample.tick.unsafe_blocks = blocks_outside_odds(sample.stats);
     if (sample.index >= timeline.ticks.size()) timeline.ticks.resize(sample.index + 1);
     timeline.ticks[sample.index].merge(sample.tick);
     before = std::move(sample.stats);

@@ -18,7 +18,7 @@ struct Tick {
   uint64_t written_bytes = 0;
   uint64_t requests_sent = 0;
   uint64_t repair_bytes = 0;
-  uint64_t unsafe_blocks = 0;  // Coded ones that lacked fragments at its end.
+  uint64_t unsafe_blocks = 0;  // Coded ones that were outside promise 1 or the odds at its end.
   // On healthy ranks only.
   uint64_t errors = 0;
   uint64_t small_errors = 0;

@@ -18,7 +18,8 @@ enum class Flaw : uint8_t {
   kTwiceWon,   // P3: two conditional writes replaced one version, or one add counted twice.
   kOverdue,    // P4: a call on a running rank passed its deadline.
   kUnusable,   // P5: a key stayed unusable for too long after a fault.
-  kLast = kUnusable,
+  kThin,       // P5: blocks lacked the fragments that the odds at 5% need.
+  kLast = kThin,
 };
 
 struct Violation {

@@ -23,6 +23,7 @@ constexpr std::array<FlawEntry, static_cast<size_t>(Flaw::kLast) + 1> kFlaws = {
     {"twice_won", 3},
     {"overdue", 4},
     {"unusable", 5},
+    {"outside_the_odds", 5},
 }};
 
 constexpr std::array<std::string_view, 5> kPromises = {

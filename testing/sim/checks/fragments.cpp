@@ -268,6 +268,20 @@ void FragmentRules::on_views_lost() {
   for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) check_range(id);
 }
 
+// A benched holder may have heads that the players had replaced, and so had rightly dropped.
+void FragmentRules::on_old_values(RangeId range) {
+  for (const Member holder : cluster_.view().range(range).list()) {
+    const Process* process = cluster_.find(holder);
+    const Replica* replica = process != nullptr ? process->peer().replica(range) : nullptr;
+    if (replica == nullptr) continue;
+    std::map<StripeName, std::pair<std::string, Head>> heads;
+    add_latest(*replica, kWholeLog, heads);
+    for (const auto& [name, entry] : heads) {
+      if (dropped_.contains(name) && !dropped_in_doubt_.contains(name)) in_doubt_.insert(name);
+    }
+  }
+}
+
 void FragmentRules::check_range(RangeId range) {
   // Gets read the committed value, even while a write that replaces it waits in the tail.
   // A stripe that was dropped too early excuses nothing.

@@ -47,6 +47,7 @@ class FragmentRules final : public Observer {
   void on_view(const Process& process) override;
   void on_way_out(const Process& process) override;
   void on_views_lost() override;
+  void on_old_values(RangeId range) override;
 
  private:
   void check_range(RangeId range);

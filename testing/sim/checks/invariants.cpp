@@ -211,7 +211,8 @@ void ListRules::on_view(const Process& /*process*/) {
     const auto is_below = [&](Floor least) {
       return lower_of(spanned_by(now.list(), view), least) != least;
     };
-    if (now.list() != before.list() && !(now.thin && lost_only_the_dead) && is_below(floor)) {
+    const bool has_same_members = std::ranges::is_permutation(now.list(), before.list());
+    if (!has_same_members && !(now.thin && lost_only_the_dead) && is_below(floor)) {
       fail("floor");
     }
     if (risen != Floor{} && view.serves(id) && is_below(risen)) fail("risen floor");

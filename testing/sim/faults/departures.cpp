@@ -53,10 +53,11 @@ void Departures::on_view(const Process& process) {
 }
 
 void make_go(Cluster& cluster, Rank leaver) {
-  Process& process = cluster.process(leaver);
-  if (!process.live() || process.must_go()) return;
+  // A later process of the rank may have been killed before it could join.
+  Process* process = cluster.find(cluster.view().member(leaver));
+  if (process == nullptr || process->must_go()) return;
   cluster.announce(fmt::format("leave {}, even if the floor needs it", leaver.value));
-  process.call({.op = Op::kLeave, .argument = kMustGo}, [](const std::optional<Outcome>&) {});
+  process->call({.op = Op::kLeave, .argument = kMustGo}, [](const std::optional<Outcome>&) {});
 }
 
 }  // namespace holdfast::sim

@@ -73,6 +73,7 @@ Report::Report(const History& history, Timeline merged)
   measure_failures(history);
   measure_views();
   judge(history);
+  judge_fragments();
 }
 
 std::optional<Duration> Report::closing() const {
@@ -230,6 +231,24 @@ void Report::judge(const History& history) {
     verdict.report(Flaw::kUnusable, "",
                    fmt::format("the audit could read only {} of {} keys", findings.audited_keys,
                                plan.audited_keys()));
+  }
+}
+
+// No fault of a run damages memory, so a keeper that disowns a row has dropped it wrongly.
+void Report::judge_fragments() {
+  if (plan.beyond_promises) return;
+  for (const auto& [name, count] : timeline.events) {
+    if (name != "confirmed_fragment_renounced" || count == 0) continue;
+    verdict.report(Flaw::kThin, "", fmt::format("keepers disowned {} fragments that they had confirmed", count));
+  }
+  // Repair waits a minute for silent keepers, so a run that ends sooner may find blocks short.
+  constexpr Duration kTimeForRepair = std::chrono::seconds(90);
+  const bool has_had_time = std::ranges::all_of(script.faults, [&](const PlannedFault& planned) {
+    return planned.fault.at + planned.fault.length + kTimeForRepair <= plan.length();
+  });
+  const uint64_t blocks = timeline.ticks.empty() ? 0 : timeline.ticks.back().unsafe_blocks;
+  if (blocks > 0 && (has_had_time || plan.is_acceptance)) {
+    verdict.report(Flaw::kThin, "", fmt::format("{} blocks were outside the odds at the end", blocks));
   }
 }
 

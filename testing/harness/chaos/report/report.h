@@ -73,6 +73,7 @@ struct Report {
   void measure_failures(const History& history);
   void measure_views();
   void judge(const History& history);
+  void judge_fragments();
 };
 
 std::string to_text(const Report& report);

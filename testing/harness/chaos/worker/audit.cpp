@@ -145,18 +145,25 @@ void Worker::audit_writes(const std::filesystem::path& file) {
   caller_.work_down_to(0);
 }
 
-// A rank stops at the first key that stays unusable. The report then finds too few keys audited.
+// One key that stays unusable must not hide the state of the others, so they still get a try each.
+// A rank stops once nothing answers, or if keys may stay unusable. The report then finds too few
+// keys audited.
 void Worker::audit_key(std::string key, size_t window,
                        std::function<void(const Response&)> answered) {
   if (audit_failed_) return;
-  caller_.start(
-      {.call = {.key = std::move(key)},
-       .retry_until = wall_time() + kAuditPatience,
-       .audit = true,
-       .done = [this, answered = std::move(answered)](const core::Call&, const Response& response) {
-         audit_failed_ |= is_error(response.status);
-         if (!is_error(response.status)) answered(response);
-       }});
+  const auto done = [this, answered = std::move(answered)](const core::Call&, const Response& response) {
+    if (!is_error(response.status)) {
+      unanswered_since_ = core::kNever;
+      return answered(response);
+    }
+    has_met_unusable_key_ = true;
+    unanswered_since_ = std::min(unanswered_since_, wall_time());
+    audit_failed_ |= plan_.beyond_promises || wall_time() > unanswered_since_ + kAuditPatience;
+  };
+  caller_.start({.call = {.key = std::move(key)},
+                 .retry_until = wall_time() + (has_met_unusable_key_ ? Duration{} : kAuditPatience),
+                 .audit = true,
+                 .done = done});
   caller_.keep_within(window);
 }
 

@@ -99,6 +99,8 @@ class Worker {
   Random random_;
   Time start_;
   bool audit_failed_ = false;
+  bool has_met_unusable_key_ = false;
+  Time unanswered_since_ = core::kNever;  // From the first get that failed since the last answer.
 };
 
 }  // namespace holdfast::harness
