@@ -1,8 +1,6 @@
 #include "protocol/flow/background_budget.h"
 
-#include <algorithm>
 #include <bit>
-#include <utility>
 
 namespace holdfast::core {
 namespace {
@@ -17,10 +15,6 @@ constexpr Wheel kWheelOfMessages{5, BackgroundBudget::kRound / 32, seconds(4)};
 constexpr Wheel kWheelOfBlocks{7, seconds(1), seconds(8)};
 // A rewrite that meets a queue sends its keepers nothing for a few seconds.
 constexpr Duration kCrewIsIdleAfter = 2 * kPromisedBound;
-// The narrowest sector drains a queue of repair's making in this time.
-constexpr Duration kQueueDrainsIn = 2 * kPromisedBound;
-// A longer delay fails calls, whatever its cause, so repair must not add to it.
-constexpr Duration kLongestLastingDelay = kHoldUp;
 // A smaller job opens sooner, in proportion to its pairs of ranks.
 constexpr int64_t kRanksOfLongestOpening = 200;
 // The golden ratio, so that neighbouring ranks, which share links, are far apart on the wheel.
@@ -28,22 +22,6 @@ constexpr uint32_t kWheelStepPerRank = 0x9E3779B9;
 constexpr uint64_t kWheel = uint64_t{1} << 32;
 
 }  // namespace
-
-// A call crosses a slow path once or twice, so the same delay shows as up to twice its least.
-Duration BackgroundBudget::added_by_repair(Duration queue, Time now) {
-  queue = std::max(queue, Duration::zero());
-  const bool is_new_repair = std::exchange(measured_at_, now) < now - kRound;
-  least_since_ = std::min(least_since_, queue);
-  const bool has_lasted = now - added_since_ >= kQueueDrainsIn;
-  if (has_lasted) lasting_delay_ = least_since_;
-  lasting_delay_ = is_new_repair ? queue : std::min(lasting_delay_, queue);
-  const Duration added = queue - std::min({queue, 2 * lasting_delay_, kLongestLastingDelay});
-  if (added <= kMostQueueDelay || has_lasted || is_new_repair) {
-    added_since_ = now;
-    least_since_ = queue;
-  }
-  return added;
-}
 
 Time BackgroundBudget::turn_at(Asker asker, Work work, Time since, Time now) {
   const Wheel& wheel = work == Work::kMessages ? kWheelOfMessages : kWheelOfBlocks;

@@ -15,7 +15,7 @@ namespace holdfast::core {
 // All ranks see about the same queues, so this needs no message. See journal/repair.md.
 //
 // A queue may last for good, and must not keep a block in danger. So such a block gives way only
-// while another range of its crew is being repaired, and only to the delay that repair adds.
+// while another range of its crew is being repaired, and not to a delay that lasts without repair.
 class BackgroundBudget {
  public:
   enum class Work : uint8_t { kMessages, kBlocks, kBlocksInDanger };
@@ -30,9 +30,6 @@ class BackgroundBudget {
 
   // For work that has been due `since`. Returns `now` if it may begin, or else when to ask again.
   [[nodiscard]] Time turn_at(Asker asker, Work work, Time since, Time now);
-  // How much of the `queue` that this rank sees may be of repair's making. The rest was there when
-  // repair began, or has outlasted the narrowest sector.
-  [[nodiscard]] Duration added_by_repair(Duration queue, Time now);
   // Another primary has sent this rank a fragment of a rewrite.
   void on_rewrite_of_other(Time now) { others_rewrote_at_ = now; }
 
@@ -40,10 +37,6 @@ class BackgroundBudget {
   Time queued_at_ = Time::min();
   Time queued_by_repair_at_ = Time::min();
   Time others_rewrote_at_ = Time::min();
-  Duration lasting_delay_{};
-  Time measured_at_ = Time::min();
-  Time added_since_;        // Repair has seemed to add to the delay since.
-  Duration least_since_{};  // The least queue since then.
 };
 
 }  // namespace holdfast::core

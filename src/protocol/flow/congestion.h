@@ -32,6 +32,26 @@ class FadingPeak {
   Time noted_at_;
 };
 
+// The shortest of some round trips of the last 2 to 4 s, or of the last that were made. A queue
+// drains now and then while its senders give way to it, so what is left is not of their making.
+class RecentLeast {
+ public:
+  void note(Duration round_trip, Time now) {
+    if (now >= period_ends_) {
+      before_ = now < period_ends_ + kPromisedBound ? least_ : round_trip;
+      least_ = round_trip;
+      period_ends_ = now + kPromisedBound;
+    }
+    least_ = std::min(least_, round_trip);
+  }
+  [[nodiscard]] Duration value() const { return std::min(least_, before_); }
+
+ private:
+  Duration least_{};
+  Duration before_{};
+  Time period_ends_ = Time::min();
+};
+
 // How long this rank has lately waited for answers that did come. On a congested network, or among
 // starved peers, a fixed timeout would take slowness for failure, and every repeat or suspension
 // that followed would slow the job further.
@@ -58,6 +78,9 @@ class Congestion {
     quickest_at_ = now;
   }
 
+  // A later answer to such a message. It has as a rule crossed the links between domains.
+  void note_further(Duration round_trip, Time now) { further_.note(round_trip, now); }
+
   // Any message, which took about so many packets.
   void note_arrival(uint32_t packets, Time now) {
     if (now >= count_ends_) {
@@ -72,6 +95,9 @@ class Congestion {
   [[nodiscard]] Duration peak(Time now) const { return any_.at(now); }
   // Whether a round trip has lately queued for longer than any window aims for.
   [[nodiscard]] bool is_heavy(Time now) const { return peak(now) > 2 * kMostQueueDelay; }
+  // The part of peak() that a lasting delay explains, with its jitter. A longer delay fails calls,
+  // whatever its cause, so nothing should add to it.
+  [[nodiscard]] Duration lasting_delay() const { return std::min(2 * further_.value(), kHoldUp); }
   [[nodiscard]] Duration own_peak(Time now) const { return own_.at(now); }
   // The least that a round trip has lately taken, if none has been prompt for a while. Otherwise
   // zero.
@@ -105,6 +131,7 @@ class Congestion {
 
   FadingPeak any_;
   FadingPeak own_;
+  RecentLeast further_;
   Time quickest_at_;
   Time slow_since_;
   Time period_began_;

@@ -89,7 +89,8 @@ struct Context {
   }
   // The part of that which rewrites may have added. Busy processors slow round trips too.
   [[nodiscard]] Duration queue_of_repair() const {
-    return background.added_by_repair(queue() - kLegsOfCall * lateness.usual(), now);
+    const Duration beyond_delay = congestion.peak(now) - congestion.lasting_delay();
+    return std::min(queue() - kLegsOfCall * lateness.usual(), beyond_delay);
   }
   // As BackgroundBudget::turn_at. Work that no view makes due at all ranks needs no `since`.
   [[nodiscard]] Time background_turn_at(

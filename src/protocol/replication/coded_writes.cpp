@@ -130,6 +130,33 @@ void CodedWrites::forget_stripe(Pending& pending) {
   pending.is_set_aside = false;
 }
 
+// As in keep_for_repeat, a stripe without a digest could not be found again.
+std::vector<CodedWrites::Unfinished> CodedWrites::unfinished() const {
+  std::vector<Unfinished> stripes;
+  const auto add = [&](const std::string& key, const Stripe& stripe, const auto& scatter,
+                       Time until) {
+    if (!stripe.hold || stripe.head.digest == 0) return;
+    stripes.push_back({key, stripe.head, stripe.made_in, stripe.mends, scatter, until});
+  };
+  for (const FailedTry& each : failed_) add(each.key, each.stripe, each.scatter, each.until);
+  for (const auto& [id, pending] : pending_) {
+    add(pending.request.key, pending.stripe, pending.scatter,
+        services_.context.now + kExpectedBack);
+  }
+  return stripes;
+}
+
+void CodedWrites::adopt(std::vector<Unfinished>&& stripes) {
+  for (auto& [key, head, made_in, mends, scatter, until] : stripes) {
+    Stripes::Hold hold = stripes_.hold(head);
+    stripes_.set_aside(head, true);
+    failed_.push_back({std::move(key),
+                       {std::move(head), made_in, std::move(hold), mends},
+                       until,
+                       std::move(scatter)});
+  }
+}
+
 void CodedWrites::give_up_idle() {
   const Time now = services_.context.now;
   failed_.clear();

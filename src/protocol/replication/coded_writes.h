@@ -28,6 +28,16 @@ class CodedWrites {
     bool is_optional = false;  // A rewrite of a block that is whole, or has its full margin.
   };
 
+  // The stripe of a write that a ballot has cut short. Its scatter goes on while this lasts.
+  struct Unfinished {
+    std::string key;
+    Head head;
+    Epoch made_in;
+    std::optional<StripeName> mends;
+    std::shared_ptr<const Scatter> scatter;
+    Time until;
+  };
+
   CodedWrites(const Services& services, const Replica& replica, const Pipeline& pipeline,
               Stripes& stripes, Term term)
       : services_(services),
@@ -49,6 +59,10 @@ class CodedWrites {
   void send_back() {  // As in Primary.
     for (auto& [id, pending] : pending_) services_.replier.send_back(pending.request.path);
   }
+  // Within a generation only the view's primary names and frees stripes. So those that one of its
+  // terms has neither ordered nor dropped are as they were when its next term begins.
+  [[nodiscard]] std::vector<Unfinished> unfinished() const;
+  void adopt(std::vector<Unfinished>&& stripes);
   void give_up_idle();  // A keeper needs the room of the stripes that no call waits for.
 
   // Takes out the writes that have come to an end here. The value of each is its head, or the block
@@ -78,6 +92,7 @@ class CodedWrites {
     std::string key;
     Stripe stripe;
     Time until;
+    std::shared_ptr<const Scatter> scatter;  // Only if it was adopted.
   };
   struct SlowTry {
     std::string key;

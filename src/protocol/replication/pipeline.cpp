@@ -232,9 +232,10 @@ void Pipeline::time_direct_answer(Member from) {
     services_.congestion.note_quickest(took, context.now);
     context.precedence.on_quickest_answer(took, context.lateness, context.now);
     first_answer_took_ = took;
-  } else if (is_far_later(took, first_answer_took_)) {
-    services_.membership.on_held_up(from, took);
+    return;
   }
+  services_.congestion.note_further(took, context.now);
+  if (is_far_later(took, first_answer_took_)) services_.membership.on_held_up(from, took);
 }
 
 // One follower may have caused all of a chain's delay. Only a prompt chain says anything about this
@@ -244,6 +245,7 @@ void Pipeline::time_chain() {
   const Duration took = context.now - chain_began_;
   const Duration round_trip = chain_policy_.on_chain_returned(took);
   services_.congestion.note(round_trip, context.now);
+  services_.congestion.note_further(round_trip, context.now);
   if (is_far_later(took, context.least_round_trip)) {
     for (const Link& link : playing()) {
       services_.membership.on_held_up(link.member, took / std::ssize(links_));

@@ -27,6 +27,7 @@ class Primary {
   [[nodiscard]] Repair& repair() { return repair_; }
   [[nodiscard]] const Repair& repair() const { return repair_; }
   [[nodiscard]] const BlockCensus& census() const { return census_; }
+  [[nodiscard]] CodedWrites& coded_writes() { return coded_writes_; }
   [[nodiscard]] const Stripes& stripes() const { return stripes_; }
 
   void on(Request&& request);  // Only if serves(), or it is of the last snapshot.

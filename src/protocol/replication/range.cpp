@@ -46,6 +46,7 @@ void Range::begin_generation(const RangeState& state) {
   std::vector<Request> gets = primary_ ? primary_->take_gets() : std::vector<Request>{};
   must_step_up_ = must_step_up_ || (!(primary_ && !was_deputy) && !state_.list().empty());
   primary_.reset();
+  unfinished_.clear();
   prepare_replica(state);
 
   absl::erase_if(awaited_, [&](const auto& pair) { return pair.second <= context.now; });
@@ -99,6 +100,7 @@ void Range::lead(const Mandate& mandate) {
   }
   cut_reader_.clear();
   primary_ = std::make_unique<Primary>(services_, replica_, term(), awaited_, block_room_, mandate);
+  primary_->coded_writes().adopt(std::exchange(unfinished_, {}));
 }
 
 void Range::prepare_replica(const RangeState& state) {

@@ -112,6 +112,7 @@ class Range {
   uint32_t newest_copy_ = 0;                 // In this term.
   BlockRoom block_room_{services_.context};  // Blocks that are arriving outlive a generation.
   std::unique_ptr<Primary> primary_;
+  std::vector<CodedWrites::Unfinished> unfinished_;  // Of this rank's last term in this generation.
   std::unique_ptr<Follower> follower_;
   std::optional<Election> election_;
   std::optional<Member> late_leader_;  // That election is to replace it.

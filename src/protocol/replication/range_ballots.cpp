@@ -41,6 +41,7 @@ void Range::enter_ballot(uint32_t ballot) {
   if (primary_) {
     context.count("leader_outbid");
     std::ranges::move(primary_->take_gets(), std::back_inserter(calls));
+    unfinished_ = primary_->coded_writes().unfinished();
     primary_->send_back();
     primary_.reset();
     // It forgets which cuts are away.

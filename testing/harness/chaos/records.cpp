@@ -24,7 +24,9 @@ core::Stats add_samples(const fs::path& file, bool is_first_process, Timeline& t
       timeline.held_bytes += sample.stats.primary_bytes;
       before = sample.stats;
       if (const uint64_t blocks = blocks_outside_odds(sample.stats); blocks > 0) {
-        timeline.findings.add({Flaw::kThin, "", fmt::format("{} blocks of one rank were outside the odds after storing", blocks)});
+        timeline.findings.add(
+            {Flaw::kThin, "",
+             fmt::format("{} blocks of one rank were outside the odds after storing", blocks)});
       }
     }
     is_first = false;

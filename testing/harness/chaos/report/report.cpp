@@ -239,7 +239,8 @@ void Report::judge_fragments() {
   if (plan.beyond_promises) return;
   for (const auto& [name, count] : timeline.events) {
     if (name != "confirmed_fragment_renounced" || count == 0) continue;
-    verdict.report(Flaw::kThin, "", fmt::format("keepers disowned {} fragments that they had confirmed", count));
+    verdict.report(Flaw::kThin, "",
+                   fmt::format("keepers disowned {} fragments that they had confirmed", count));
   }
   // Repair waits a minute for silent keepers, so a run that ends sooner may find blocks short.
   constexpr Duration kTimeForRepair = std::chrono::seconds(90);
@@ -248,7 +249,8 @@ void Report::judge_fragments() {
   });
   const uint64_t blocks = timeline.ticks.empty() ? 0 : timeline.ticks.back().unsafe_blocks;
   if (blocks > 0 && (has_had_time || plan.is_acceptance)) {
-    verdict.report(Flaw::kThin, "", fmt::format("{} blocks were outside the odds at the end", blocks));
+    verdict.report(Flaw::kThin, "",
+                   fmt::format("{} blocks were outside the odds at the end", blocks));
   }
 }
 

@@ -151,7 +151,8 @@ void Worker::audit_writes(const std::filesystem::path& file) {
 void Worker::audit_key(std::string key, size_t window,
                        std::function<void(const Response&)> answered) {
   if (audit_failed_) return;
-  const auto done = [this, answered = std::move(answered)](const core::Call&, const Response& response) {
+  const auto done = [this, answered = std::move(answered)](const core::Call&,
+                                                           const Response& response) {
     if (!is_error(response.status)) {
       unanswered_since_ = core::kNever;
       return answered(response);
