@@ -106,8 +106,9 @@ def scenario(job):
     parser = argparse.ArgumentParser()
     parser.add_argument("--nodes", type=int, default=48)
     parser.add_argument("--rounds", type=int, default=1)
+    parser.add_argument("--seed", type=int, default=1)
     options, _ = parser.parse_known_args()
-    nodes, dice = options.nodes, random.Random(1)
+    nodes, dice = options.nodes, random.Random(options.seed)
     ranks = job.launch(nodes, domains=nodes // 4, wired=True, memory="256MiB", retry_for=60)
     assert ranks[0](write, ["probe"], 0) is None
     crew = sorted(keeper["rank"] for keeper in job.locate("probe")["fragments"]["keepers"])

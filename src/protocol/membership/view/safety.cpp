@@ -65,14 +65,27 @@ bool Safety::is_council_short() const {
   const auto outlasts = [](size_t up, size_t seats, size_t crashes) {
     return up >= majority_of(seats) + crashes;
   };
+  const Layout& layout = view_.layout();
+  const auto outlasts_domain = [&](const std::vector<Rank>& up, size_t seats) {
+    const auto domain_of = [&](Rank rank) { return layout.domain_of(rank); };
+    return std::ranges::all_of(up, [&](Rank rank) {
+      return outlasts(up.size(), seats, std::ranges::count(up, domain_of(rank), domain_of));
+    });
+  };
   const size_t seats = view_.council().size();
-  const auto up = static_cast<size_t>(
-      std::ranges::count_if(view_.council(), [&](Member seat) { return answers(seat); }));
-  if (outlasts(up, seats, 2)) return false;
-  const size_t best = seat_council(view_.layout(), {}, [&](Rank rank) {
-                        return view_.takes_roles(rank) && answers(view_.member(rank));
-                      }).size();
-  return outlasts(best, best, outlasts(up, seats, 1) ? 2 : 1);
+  std::vector<Rank> up;
+  for (const Member seat : view_.council()) {
+    if (answers(seat)) up.push_back(seat.rank);
+  }
+  // A council whose seats all answer is as well spread as its upkeep could make it.
+  const bool fears_domain = up.size() < seats && !outlasts_domain(up, seats);
+  if (outlasts(up.size(), seats, 2) && !fears_domain) return false;
+  const std::vector<Rank> best = seat_council(layout, {}, [&](Rank rank) {
+    return view_.takes_roles(rank) && answers(view_.member(rank));
+  });
+  if (fears_domain && !best.empty() && outlasts_domain(best, best.size())) return true;
+  return !outlasts(up.size(), seats, 2) &&
+         outlasts(best.size(), best.size(), outlasts(up.size(), seats, 1) ? 2 : 1);
 }
 
 Safety::State Safety::state() const {

@@ -45,8 +45,8 @@ class Safety {
   // that cannot have been benched.
   [[nodiscard]] bool has_copy_to_spare_without(std::span<const Member> going) const;
 
-  // Whether two more crashes, or one, would stop the council, though other seats could outlast
-  // them.
+  // Whether two more crashes, or one, or the loss of a domain would stop the council, though other
+  // seats could outlast them.
   [[nodiscard]] bool is_council_short() const;
   [[nodiscard]] Copies copies_of(RangeId range) const;  // Those on holders that answer.
   [[nodiscard]] const BlockStats& blocks() const { return blocks_; }
