@@ -42,7 +42,9 @@ class ThinStripe : public testing::Test {
   }
 
   // These two go by the fragments that keepers really have.
-  bool keeps_odds() { return !job.head().rows.empty() && find_unsafe_block(job.cluster).empty(); }
+  bool keeps_odds() {
+    return !job.head().rows.empty() && find_block_outside_odds(job.cluster).empty();
+  }
   size_t spare_rows() { return job.stripes()[job.head().name] - job.head().data_rows; }
 
   void keep_waiting_for_processor(Rank rank) {

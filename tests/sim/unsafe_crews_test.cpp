@@ -63,6 +63,8 @@ TEST_F(UnsafeCrews, DoNotWaitForIdleProcessors) {
 TEST_F(UnsafeCrews, DoNotWaitForADelayThatRepairHasNotCaused) {
   job.faults.obstruct(all, all, 40ms, kForGood);
   EXPECT_EQ(lose_a_domain(), "");
+  pass_with_calls(20s);
+  EXPECT_EQ(find_block_outside_odds(job.cluster), "");
 }
 
 }  // namespace

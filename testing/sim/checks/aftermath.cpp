@@ -406,7 +406,7 @@ void Aftermath::demand_full_copies() {
       if (is_lost(id) || is_in_place(cluster_.view(), id)) continue;
       return fmt::format("range {} has holders {}", id.value, describe(cluster_.view().range(id)));
     }
-    return find_unsafe_block(cluster_);
+    return find_block_outside_odds(cluster_);
   });
 }
 

@@ -83,6 +83,17 @@ HeadsByKey all_latest_heads(Cluster& cluster) {
   return heads;
 }
 
+std::string find_readable_block_unless(Cluster& cluster,
+                                       bool (*is_enough)(const Layout&, const Head&, RowSet)) {
+  for (const auto& [key, head] : all_latest_heads(cluster)) {
+    const RowSet kept = rows_kept(cluster, head);
+    if (kept.size() >= head.data_rows && !is_enough(cluster.view().layout(), head, kept)) {
+      return fmt::format("{} has only rows {:b}", describe_block(key, head), kept.bits);
+    }
+  }
+  return {};
+}
+
 bool is_put(Op op) { return op == Op::kPut || op == Op::kPutIf; }
 
 }  // namespace
@@ -158,15 +169,12 @@ double worst_chance_of_loss(Cluster& cluster, RangeId range) {
 }
 
 std::string find_unsafe_block(Cluster& cluster) {
-  for (const auto& [key, head] : all_latest_heads(cluster)) {
-    const RowSet kept = rows_kept(cluster, head);
-    const Layout& layout = cluster.view().layout();
-    if (kept.size() >= head.data_rows &&
-        !(outlives_any_fault(layout, head, kept) && is_within_odds(layout, head, kept))) {
-      return fmt::format("{} has only rows {:b}", describe_block(key, head), kept.bits);
-    }
-  }
-  return {};
+  return find_readable_block_unless(cluster, outlives_any_fault);
+}
+
+std::string find_block_outside_odds(Cluster& cluster) {
+  const std::string unsafe = find_unsafe_block(cluster);
+  return unsafe.empty() ? find_readable_block_unless(cluster, is_within_odds) : unsafe;
 }
 
 bool needs_leaver(Cluster& cluster, RangeId range, Member leaver) {

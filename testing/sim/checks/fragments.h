@@ -31,9 +31,10 @@ double worst_chance_of_loss(Cluster& cluster, RangeId range);
 // Whether it keeps a block of the range that is not safe on the keepers that stay.
 bool needs_leaver(Cluster& cluster, RangeId range, Member leaver);
 
-// These two describe one such thing, or return nothing.
-std::string find_unsafe_block(Cluster& cluster);     // Readable, but outside promise 1 or the odds.
-std::string find_leaked_fragment(Cluster& cluster);  // No head names it.
+// These three describe one such thing, or return nothing.
+std::string find_unsafe_block(Cluster& cluster);  // Readable, but not after every promised fault.
+std::string find_block_outside_odds(Cluster& cluster);  // Unsafe, or thin.
+std::string find_leaked_fragment(Cluster& cluster);     // No head names it.
 
 // No latest head has been dropped, or lacks a confirmed fragment on a keeper that runs. A head is
 // ordered only within the odds, or if it improves on the one that it rewrites. A put or its settle

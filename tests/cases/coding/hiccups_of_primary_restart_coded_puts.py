@@ -16,7 +16,6 @@ orphans.
 The control has the same freezes, but no small calls, so nobody takes over. Needs root.
 """
 
-# Expected to fail: bug 5701.
 # Needs: root.
 
 import time
