@@ -241,9 +241,10 @@ StoreNews Supervisor::ask_store() {
   if (!awaited.empty()) store_->run({.op = core::Op::kAwait, .value = core::encode_value(awaited)});
   // A rank that is cut off with this process still gives its view, but cannot confirm a read.
   const auto range = static_cast<uint32_t>(roster_.round % layout_->size());
-  news.is_unreachable =
-      store_->run({.op = core::Op::kCheckCut, .key = "launch", .target = range, .timeout = 500ms})
-          .status == core::Status::kUnavailable;
+  const core::Outcome probe =
+      store_->run({.op = core::Op::kCheckCut, .key = "launch", .target = range, .timeout = 500ms});
+  news.is_unreachable = probe.status == core::Status::kUnavailable;
+  news.has_lost_keys = probe.is_lost;
   return news;
 }
 
@@ -282,6 +283,18 @@ void Supervisor::add_members(Evidence& evidence) {
   }
 }
 
+// A node takes over from a script that is silent. If the script's node is lost, so is the step
+// manager, but it may only have paused. `health` is that node's, if it has ranks.
+void Supervisor::add_step_manager(Evidence& evidence, std::optional<NodeHealth> health) {
+  if (roster_.term == 0 || !orders_.batch_node_manages_steps) return;
+  if (!health) {
+    const auto spare = evidence.nodes.find(orders_.batch_node);
+    health = spare != evidence.nodes.end() ? spare->second : examine(orders_.batch_node);
+  }
+  evidence.can_start_steps = health < NodeHealth::kSilent;
+  evidence.may_lose_steps = evidence.can_start_steps && health != NodeHealth::kAnswering;
+}
+
 void Supervisor::tell_of_thin_exits(const Evidence& evidence) {
   for (const Slot& slot : roster_.slots) {
     if (slot.moves > 0) continue;
@@ -303,6 +316,7 @@ Evidence Supervisor::gather() {
   if (evidence.store.is_running && !evidence.store.is_unreachable) confirm_silence();
   for (const std::string& node : roster_.spares) evidence.nodes[node] = examine(node);
   for (const std::string& node : roster_.reserves) evidence.nodes[node] = examine(node);
+  std::optional<NodeHealth> batch_node;
   for (const Slot& slot : roster_.slots) {
     NodeHealth& health = evidence.nodes[slot.node] = examine(slot.node);
     if (is_silent_in_store(slot, evidence.store)) health = std::max(health, NodeHealth::kSilent);
@@ -310,20 +324,22 @@ Evidence Supervisor::gather() {
       health = std::max(health, NodeHealth::kSilent);
       evidence.cut_off_spares.insert(slot.node);
     }
+    if (slot.node == orders_.batch_node) batch_node = health;
     if (drained.contains(slot.resident()) || has_been_drained(slot, evidence.store))
       health = NodeHealth::kGone;
     is_news |= health >= NodeHealth::kQuiet && !slot.is_lost;
   }
-  // A node takes over from the script when that is lost, and the step manager is lost with it.
-  evidence.can_start_steps = roster_.term == 0 || !orders_.batch_node_manages_steps;
+  add_step_manager(evidence, batch_node);
   add_members(evidence);
   evidence.may_delay_steps = has_status_problem_;
   evidence.now = std::chrono::duration_cast<core::Duration>(
       std::chrono::system_clock::now().time_since_epoch());
   evidence.period = orders_.period;
   evidence.hung_after = orders_.hung_after;
+  if (orders_.members > 0) mute_nodes_.review(board_, orders_, roster_, layout_.get(), evidence);
   evidence.may_requeue =
       orders_.requeues && !saves_.was_refused_requeue() && orders_.restart_count < kMostRequeues;
+  evidence.needs_every_rank = orders_.needs_every_rank;
   suspects_ = is_news;
   is_store_sound_ = evidence.store.is_sound;
   return evidence;
@@ -367,7 +383,9 @@ void Supervisor::follow_scheduler() {
     on_status(*query_);
     query_.reset();
   }
-  if (const std::optional<JobStatus> times = scheduler_->fixed_times()) plan_save(*times, now);
+  const bool awaits_limit = limit_.follow(is_due);
+  if (const std::optional<JobStatus> times = limit_.times()) plan_save(*times, now);
+  if (awaits_limit) return;
   // Slurm is asked again first, as the limit may have been raised.
   const core::Duration interval = suspects_ || !status_ ? kUrgentQueryInterval : kCalmQueryInterval;
   const bool is_stale = is_due && queried_ < *save_at_ - kUrgentQueryInterval;
@@ -392,6 +410,21 @@ void Supervisor::stand_in_for_script(const Evidence& evidence) {
   }
   next_empty_step_ = Clock::now() + kEmptyStepInterval;
   if (const std::optional<Launch> sign = scheduler_->sign_of_life()) empty_step_.emplace(*sign);
+}
+
+// The batch system will kill the job without notice. The takeover took the first rounds of silence.
+void Supervisor::end_without_first_host() {
+  const core::Duration patience = orders_.on_hosts.seals_without_first_host;
+  const auto pulse = pulses_.find(orders_.batch_node);
+  if (patience == core::Duration{} || pulse == pulses_.end() ||
+      (kRoundsToJudge + 1 + pulse->second.missed) * orders_.period < patience ||
+      pulse->second.missed < 2 || board_.is_raised(Noticeboard::kCancelled)) {
+    return;
+  }
+  board_.announce("the batch system will end the job without its first host, so it is saved");
+  if (orders_.requeues && orders_.restart_count < kMostRequeues)
+    saves_.requeue_unsaved("the first host is lost");
+  std::ignore = board_.raise(Noticeboard::kCancelled);
 }
 
 void Supervisor::look_for_stranded_ranks(Evidence& evidence) {
@@ -433,19 +466,22 @@ void Supervisor::check_reach_at_end() {
   if (query.exit_code() != 0) roster_.cut_off = scheduler_->own_node();
 }
 
-// The others' work must not go with a member that keeps failing, so that store is saved first.
+// The others' work must not go with a member that has failed, so that store is saved first.
 void Supervisor::stop_servers_after_members(const Evidence& evidence) {
   const StoreNews& store = evidence.store;
   if (roster_.members.empty() || !have_members_ended(roster_, evidence) ||
       store.launch != roster_.launch || roster_.launch == stopped_launch_) {
     return;
   }
-  if (roster_.has_failing_member && store.is_running && !store.saves_itself &&
+  const auto has_failed = [](const MemberRun& run) { return run.exit_code != 0U; };
+  if (std::ranges::any_of(roster_.members, has_failed) && store.is_running && !store.saves_itself &&
       std::exchange(saved_launch_, store.launch) != store.launch) {
-    saves_.ask({"as a member has been given up"});
+    saves_.ask({.occasion = "as a member has been given up", .is_final = true});
   }
   if (saved_launch_ == store.launch && saves_.may_yet_save()) return;
   if (JobNotes(own_).ask_servers_to_stop()) stopped_launch_ = store.launch;
+  // A server that has lost the file system sees no note.
+  if (store_ && store.is_running) store_->run({.op = core::Op::kStop, .timeout = 500ms});
 }
 
 void Supervisor::report_on_members(const Evidence& evidence) {
@@ -506,13 +542,16 @@ bool Supervisor::run_round() {
   };
   for (const std::string& line : lines) board_.announce(line);
   stop_servers_after_members(evidence);
-  if (roster_.needs_nodes && !needed_nodes && roster_.members.empty()) {
+  if (roster_.needs_nodes && roster_.members.empty() && !evidence.store.is_running) {
     saves_.requeue_unsaved("all ranks have died, and no spare is left for those of a lost node");
+  } else if (roster_.needs_nodes && !needed_nodes && roster_.members.empty()) {
+    saves_.ask({"as a lost node's ranks cannot restart", "no spare is left", true});
   } else if (roster_.needs_nodes && !needed_nodes) {
     saves_.ask({"as a member cannot restart",
                 evidence.can_start_steps ? "no spare is left" : "the step manager is lost", true});
   }
   if (roster_.term > 0) stand_in_for_script(evidence);
+  if (roster_.term > 0 && !roster_.exit_code) end_without_first_host();
   report_on_members(evidence);  // First, so that a member which starts finds it.
   ++roster_.round;
   board_.post(roster_);
