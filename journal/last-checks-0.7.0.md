@@ -47,3 +47,12 @@ Lines, and constants of the type `Duration`. The aim was fewer of both, and noth
 | The detector | 3,902; 47 | 4,169; 48 |
 | `snapshot` and `policy` | 5,212; 21 | 7,209; 19 |
 | The library and the command | 91,240; 404 | 108,967; 442 |
+
+## The four false alarms, since
+
+| Seed | The check now |
+|---|---|
+| 7413338 | Judges the answer to a settle like that to a put, as [bug 5003](bugs/5003-settle-confirms-lost-block.md) showed that it should |
+| 7416053 | Compares a list's members, not their order |
+| 7419491 | Does not call a block lost while a running rank has it whole. My first try only let the audit accept the right value, and the reset then waited for ever for that block |
+| 7412867 | Tells the rank's process in the view to go, not its latest one |

@@ -1,6 +1,6 @@
 # A delay that repair has not caused keeps blocks unsafe for many minutes
 
-Rank: 3. Status: open. Tests: `sim.UnsafeCrews.DoNotWaitForADelayThatRepairHasNotCaused`.
+Rank: 2. Status: partly fixed. Tests: `sim.UnsafeCrews.DoNotWaitForADelayThatRepairHasNotCaused`.
 
 **Found by** a model testing the fix of [bug 4220](4220-unsafe-blocks-take-down-survivors.md), whose price it is.
 
@@ -11,4 +11,6 @@ A second domain that fails meanwhile loses blocks. P1 does not cover that, as `s
 
 **Cause.** Ranks cannot tell such a delay from a queue of their own making. Every crew has a rewrite under way, so each range gets a small share of the budget's round, and rests after each block.
 
-**Open.** The budget would have to learn whether rewrites lengthen the queue. Opening it after a fixed time would only put bug 4220 off.
+**Fix.** A delay that all of a rank's recent round trips have is [no queue](../block-levels.md#a-lasting-delay) for the repair of unsafe and thin blocks.
+
+**Left.** That holds for round trips of up to 0.4 s. A longer delay fails calls, so repair still gives way to it, as in bug 4220.

@@ -170,6 +170,20 @@ TEST(Report, FailsOnWhatOnlyTheWorkersSaw) {
   EXPECT_FALSE(after([](Timeline& run) { run.views.pop_back(); }).full_copies);
 }
 
+TEST(Report, FailsIfAKeeperDisownsAConfirmedFragment) {
+  Timeline timeline = clean_run();
+  timeline.count_events({{"confirmed_fragment_renounced", 1}});
+  EXPECT_FALSE(Report({}, timeline).verdict.kept(5));
+}
+
+TEST(Report, FailsIfBlocksEndOutsideTheOddsThoughRepairHadTime) {
+  Timeline timeline = clean_run();
+  timeline.ticks.back().unsafe_blocks = 1;
+  EXPECT_TRUE(Report({}, timeline).verdict.kept(5));
+  timeline.plan = to_json_text(Plan{.seconds = 10});
+  EXPECT_FALSE(Report({}, timeline).verdict.kept(5));
+}
+
 TEST(Report, CountsOnlyTheLastWriteOfEachKeyThatAPausedRankHolds) {
   const Plan plan{.faults = {"pause:node=1@5+2"}, .seconds = 10};
   const core::ViewPtr view = Script(plan).view;

@@ -541,6 +541,7 @@ Stats Peer::stats() const { return parts_->stats(); }
 MemoryAccount& Peer::memory() const { return parts_->context.memory; }
 std::vector<Rank> Peer::neighbours() const { return parts_->router.neighbours(); }
 const Keeper& Peer::keeper() const { return parts_->coding.keeper; }
+const WholeBlocks& Peer::whole_blocks() const { return parts_->coding.whole_blocks; }
 const Replica* Peer::replica(RangeId range) const { return parts_->ranges.replica(range); }
 std::optional<Lineup> Peer::lineup_of(RangeId range) const {
   return parts_->ranges.lineup_of(range);

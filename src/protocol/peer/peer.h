@@ -10,6 +10,7 @@ namespace holdfast::core {
 
 class Keeper;
 class Replica;
+class WholeBlocks;
 class Table;
 
 // One rank's whole protocol, as a deterministic state machine. Messages, calls and time go in
@@ -67,6 +68,7 @@ class Peer {
   // The same, with the tail.
   [[nodiscard]] const Replica* replica(RangeId range) const;
   [[nodiscard]] const Keeper& keeper() const;
+  [[nodiscard]] const WholeBlocks& whole_blocks() const;
 
  private:
   class Parts;

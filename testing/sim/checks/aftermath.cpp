@@ -444,16 +444,6 @@ void Aftermath::audit_key(const std::string& key, const std::shared_ptr<size_t>&
     --*left;
     if (outcome && (outcome->status == Status::kUnavailable) == lost && outcome->is_lost == lost)
       return;
-    // A rank that had gathered a block may still serve it, though too few fragments are left.
-    const RangeId range = cluster_.layout().range_of(key);
-    const auto is_answer = [&](const auto& each) {
-      return each.first == key && each.second.size == outcome->value.size() &&
-             each.second.checksum == outcome->value.checksum();
-    };
-    if (outcome && outcome->status == Status::kOk && !is_lost(range) &&
-        std::ranges::any_of(latest_heads(cluster_, range), is_answer)) {
-      return;
-    }
     throw Violation("audit",
                     fmt::format("\"{}\" of a {} range gives {}", key, lost ? "lost" : "healthy",
                                 outcome ? describe(*outcome) : "no answer"));

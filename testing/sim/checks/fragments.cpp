@@ -6,6 +6,7 @@
 
 #include "protocol/coding/keeper.h"
 #include "protocol/coding/policy.h"
+#include "protocol/coding/whole_blocks.h"
 #include "protocol/kademlia/odds.h"
 #include "protocol/replication/replica.h"
 #include "testing/sim/checks/players.h"
@@ -94,6 +95,14 @@ std::string find_readable_block_unless(Cluster& cluster,
   return {};
 }
 
+// A rank that had gathered it for a rewrite has its last copy.
+bool is_kept_whole(Cluster& cluster, StripeName name) {
+  return std::ranges::any_of(cluster.processes(), [&](const Process& each) {
+    return each.live() && cluster.find(each.member()) == &each &&
+           each.peer().whole_blocks().find(name) != nullptr;
+  });
+}
+
 bool is_put(Op op) { return op == Op::kPut || op == Op::kPutIf; }
 
 }  // namespace
@@ -136,7 +145,7 @@ bool keeps_all_blocks(Cluster& cluster, absl::FunctionRef<bool(Member)> survivor
 std::set<std::string> lost_blocks(Cluster& cluster, RangeId range) {
   std::set<std::string> keys;
   for (const auto& [key, head] : latest_heads(cluster, range)) {
-    if (!is_readable(cluster, head)) keys.insert(key);
+    if (!is_readable(cluster, head) && !is_kept_whole(cluster, head.name)) keys.insert(key);
   }
   return keys;
 }
