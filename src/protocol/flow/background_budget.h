@@ -15,7 +15,7 @@ namespace holdfast::core {
 // All ranks see about the same queues, so this needs no message. See journal/repair.md.
 //
 // A queue may last for good, and must not keep a block in danger. So such a block gives way only
-// while another range of its crew is being repaired, and takes the turns that nobody uses.
+// while another range of its crew is being repaired, and not to a delay that lasts without repair.
 class BackgroundBudget {
  public:
   enum class Work : uint8_t { kMessages, kBlocks, kBlocksInDanger };

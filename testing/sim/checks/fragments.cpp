@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "protocol/coding/keeper.h"
+#include "protocol/coding/policy.h"
+#include "protocol/coding/whole_blocks.h"
 #include "protocol/kademlia/odds.h"
 #include "protocol/replication/replica.h"
 #include "testing/sim/checks/players.h"
@@ -26,7 +28,7 @@ RowSet rows_kept(Cluster& cluster, const Head& head) {
   });
 }
 
-// Counted here, and not by survives_faults, so that a mistake there cannot hide itself.
+// Counted here, and not by level_of, so that a mistake there cannot hide itself.
 bool outlives_any_fault(const Layout& layout, const Head& head, RowSet rows) {
   std::vector<uint32_t> by_node(layout.node_count() + 1);
   std::vector<uint32_t> by_domain(layout.domain_count());
@@ -39,6 +41,17 @@ bool outlives_any_fault(const Layout& layout, const Head& head, RowSet rows) {
   const bool has_domains = std::min(layout.domain_count(), layout.at_launch().domain_count()) > 1;
   return rows.size() >= head.data_rows + std::max(by_node[0] + by_node[1],
                                                   has_domains ? std::ranges::max(by_domain) : 0);
+}
+
+// As if every crew had a block with so few spare rows, on any of its keepers.
+bool is_within_odds(const Layout& layout, const Head& head, RowSet rows) {
+  const auto crew = static_cast<uint32_t>(layout.crew_of({head.rows[0].keeper.rank.value}).size());
+  const uint32_t nodes = layout.node_count();
+  return rows.size() >= head.data_rows &&
+         chance_of_hits(nodes, std::min({crew, nodes, uint32_t{kMostRows}}),
+                        rows.size() - head.data_rows + 1) *
+                 layout.crew_seats() / crew <=
+             kMostChanceOfBlockLoss;
 }
 
 std::string describe_block(const std::string& key, const Head& head) {
@@ -69,6 +82,25 @@ HeadsByKey all_latest_heads(Cluster& cluster) {
     heads.merge(latest_heads(cluster, id));
   }
   return heads;
+}
+
+std::string find_readable_block_unless(Cluster& cluster,
+                                       bool (*is_enough)(const Layout&, const Head&, RowSet)) {
+  for (const auto& [key, head] : all_latest_heads(cluster)) {
+    const RowSet kept = rows_kept(cluster, head);
+    if (kept.size() >= head.data_rows && !is_enough(cluster.view().layout(), head, kept)) {
+      return fmt::format("{} has only rows {:b}", describe_block(key, head), kept.bits);
+    }
+  }
+  return {};
+}
+
+// A rank that had gathered it for a rewrite has its last copy.
+bool is_kept_whole(Cluster& cluster, StripeName name) {
+  return std::ranges::any_of(cluster.processes(), [&](const Process& each) {
+    return each.live() && cluster.find(each.member()) == &each &&
+           each.peer().whole_blocks().find(name) != nullptr;
+  });
 }
 
 bool is_put(Op op) { return op == Op::kPut || op == Op::kPutIf; }
@@ -113,7 +145,7 @@ bool keeps_all_blocks(Cluster& cluster, absl::FunctionRef<bool(Member)> survivor
 std::set<std::string> lost_blocks(Cluster& cluster, RangeId range) {
   std::set<std::string> keys;
   for (const auto& [key, head] : latest_heads(cluster, range)) {
-    if (!is_readable(cluster, head)) keys.insert(key);
+    if (!is_readable(cluster, head) && !is_kept_whole(cluster, head.name)) keys.insert(key);
   }
   return keys;
 }
@@ -146,13 +178,12 @@ double worst_chance_of_loss(Cluster& cluster, RangeId range) {
 }
 
 std::string find_unsafe_block(Cluster& cluster) {
-  for (const auto& [key, head] : all_latest_heads(cluster)) {
-    const RowSet kept = rows_kept(cluster, head);
-    if (kept.size() >= head.data_rows && !outlives_any_fault(cluster.view().layout(), head, kept)) {
-      return fmt::format("{} has only rows {:b}", describe_block(key, head), kept.bits);
-    }
-  }
-  return {};
+  return find_readable_block_unless(cluster, outlives_any_fault);
+}
+
+std::string find_block_outside_odds(Cluster& cluster) {
+  const std::string unsafe = find_unsafe_block(cluster);
+  return unsafe.empty() ? find_readable_block_unless(cluster, is_within_odds) : unsafe;
 }
 
 bool needs_leaver(Cluster& cluster, RangeId range, Member leaver) {
@@ -202,8 +233,8 @@ void FragmentRules::on_send(const Process& from, Member to, const Envelope& enve
     if (request->is_commit() && is_put(request->op)) {
       puts_[{request->path.origin, request->path.number}] = request->key;
     }
-    // Its origin now asks only whether the write has happened.
-    if (request->op == Op::kSettle) puts_.erase({request->path.origin, request->path.number});
+  } else if (const auto* append = std::get_if<Append>(&message)) {
+    for (const Entry& entry : append->entries) check_ordered(from, entry);
   } else if (const auto* reply = std::get_if<Reply>(&message)) {
     for (RangeId id; reply->outcome.is_lost && id.value < cluster_.layout().size();
          id = id.next()) {
@@ -254,6 +285,20 @@ void FragmentRules::on_views_lost() {
   for (RangeId id; id.value < cluster_.layout().size(); id = id.next()) check_range(id);
 }
 
+// A benched holder may have heads that the players had replaced, and so had rightly dropped.
+void FragmentRules::on_old_values(RangeId range) {
+  for (const Member holder : cluster_.view().range(range).list()) {
+    const Process* process = cluster_.find(holder);
+    const Replica* replica = process != nullptr ? process->peer().replica(range) : nullptr;
+    if (replica == nullptr) continue;
+    std::map<StripeName, std::pair<std::string, Head>> heads;
+    add_latest(*replica, kWholeLog, heads);
+    for (const auto& [name, entry] : heads) {
+      if (dropped_.contains(name) && !dropped_in_doubt_.contains(name)) in_doubt_.insert(name);
+    }
+  }
+}
+
 void FragmentRules::check_range(RangeId range) {
   // Gets read the committed value, even while a write that replaces it waits in the tail.
   // A stripe that was dropped too early excuses nothing.
@@ -278,6 +323,33 @@ void FragmentRules::check_range(RangeId range) {
                                                describe_block(key, head)));
     }
   }
+}
+
+// A head is judged when its maker first sends it, by the rows that had been confirmed.
+void FragmentRules::check_ordered(const Process& primary, const Entry& entry) {
+  const std::optional<Head> head = head_in(entry.value);
+  if (!head || head->name.maker != primary.member() || !ordered_.insert(head->name).second) return;
+  const View& view = primary.peer().view();
+  const Layout& layout = view.layout();
+  const RangeId range = layout.range_of(entry.key);
+  // A move since the ordering may have changed what those rows survive.
+  if (!layout.moves().empty()) return;
+  const auto improves = [&] {
+    const Table* table = primary.peer().table(range);
+    const std::optional<Row> row = table != nullptr ? table->find(entry.key) : std::nullopt;
+    const std::optional<Head> old = row ? row->head() : std::nullopt;
+    if (!old) return false;
+    const RowSet left = rows_that_count(view, *old, old->sure);
+    return !outlives_any_fault(layout, *old, left) ||
+           left.size() + head->data_rows < head->sure.size() + old->data_rows;
+  };
+  if (outlives_any_fault(layout, *head, head->sure) &&
+      (is_within_odds(layout, *head, head->sure) ||
+       (is_rewrite(entry.id) ? improves() : view.restoring()))) {
+    return;
+  }
+  throw Violation("thin head", fmt::format("{} is ordered with rows {:b}",
+                                           describe_block(entry.key, *head), head->sure.bits));
 }
 
 // A primary cannot know of a death that its view lacks.
