@@ -36,5 +36,5 @@ The count runs only in rounds in which most others report. The node's own silenc
 
 - A node of an ensemble whose file system hangs for `--lost-after` is now lost, though its member may have been sound. With no spare, the job then fails or is requeued, where it used to wait. Raise `--lost-after` on a file system with long failovers.
 - The drain is forced, so a store of five nodes has four until the spare has joined.
-- With three nodes no drain is possible, so a spare does not help against this fault.
+- No drain is possible in a store with no more nodes than copies, by default four or fewer. A spare then does not help against this fault, and the job fails, saved. We had taken the limit for three, until a test on four hosts was refused its drain.
 - Under PBS and Flux, a member that fails after the first host has gone now waits up to `--lost-after` before the job is handed on. The takeover still saves at once.

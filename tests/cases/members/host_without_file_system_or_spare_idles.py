@@ -1,6 +1,6 @@
 """One host loses the shared file system, and there is no spare. The job waits until its time limit, and is not saved.
 
-With `--few`, there are only three hosts, so that this one cannot be drained. The job must still fail.
+Its four hosts are too few for a drain, as are three (`--few`). With five (`--many`), that host is drained.
 In the control the host keeps the file system, and the job succeeds.
 """
 
@@ -12,7 +12,7 @@ import time
 from place import CONTROL
 from site_without_slurm import Site
 
-HOSTS = 3 if "--few" in sys.argv else 4
+HOSTS = 3 if "--few" in sys.argv else 5 if "--many" in sys.argv else 4
 MEMBER = """
 import os, holdfast
 with holdfast.attach(retry_for=60) as store:
@@ -42,7 +42,7 @@ def scenario(site):
     if CONTROL or site.script.poll() == 0:
         return (site.script.poll() == 0) != CONTROL and "the job has the wrong exit code"
     saved = site.tool("get", "go", "--snapshot", f"{job}/snapshots")[1]
-    return HOSTS > 3 and saved != "precious" and f"the job was not saved: {saved}"
+    return saved != "precious" and f"the job was not saved: {saved}"
 
 
 Site.play(scenario)
