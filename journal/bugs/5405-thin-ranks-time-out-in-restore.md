@@ -10,4 +10,4 @@ Rank: 2. Status: fixed. Tests: `cases.thin.thin_ranks_time_out_in_advancing_rest
 
 **Fix.** Each answer that says that the job is restoring renews the deadline. The storers end a restore that stalls. A restarted storer that must wait for the restore's end had the same fault, and renews its deadline too.
 
-**Test.** The case passes with the fix. The restarted storer has no test of its own.
+**Test.** The case passes with the fix. It still failed after the first try, which read the answer's state of saving: that was empty in a job that does not save itself. The restarted storer has no test of its own.

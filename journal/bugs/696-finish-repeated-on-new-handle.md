@@ -16,5 +16,7 @@ e3f1ec6's header already has `finish` write to the claim.
 
 **Limits.** Another store has only the mark and the page. So it gives 0 for an unmarked copy of the claim, or once the ledger is retired. That a claim could be true in two stores was bug 2047.
 
+That limit was examined again, and stands. A winner that dies just after hearing "true" leaves the same store as one that dies just before, so a process with an unmarked copy must be told the same in both cases.
+
 **Tried.** A claim's ID carried bits of its handle, and any other handle took a slot that this claim had finished for its win. The case then passed, but a copy of a claim that had won was true again through another handle
 (`recipes.TaskLedger.ASecondFinishOfAClaimIsFalseAndChangesNothing`). It was taken back.
