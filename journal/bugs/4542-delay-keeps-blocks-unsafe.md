@@ -1,6 +1,6 @@
 # A delay that repair has not caused keeps blocks unsafe for many minutes
 
-Rank: 2. Status: partly fixed. Tests: `sim.UnsafeCrews.DoNotWaitForADelayThatRepairHasNotCaused`.
+Rank: 2. Status: partly fixed. Tests: `sim.UnsafeCrews.DoNotWaitForADelayThatRepairHasNotCaused`, and `sim.UnsafeCrews.DoNotWaitForADelayOfHalfASecond`, which is expected to fail.
 
 **Found by** a model testing the fix of [bug 4220](4220-unsafe-blocks-take-down-survivors.md), whose price it is.
 

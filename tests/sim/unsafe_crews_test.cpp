@@ -67,5 +67,14 @@ TEST_F(UnsafeCrews, DoNotWaitForADelayThatRepairHasNotCaused) {
   EXPECT_EQ(find_block_outside_odds(job.cluster), "");
 }
 
+TEST_F(UnsafeCrews, DoNotWaitForADelayOfHalfASecond) {
+  job.faults.obstruct(all, all, 250ms, kForGood);
+  lose_a_domain();
+  pass_with_calls(20s);
+  ASSERT_LT(job.count("block_rewritten"), kNodes)
+      << "If bug 4542 is fixed, expect one in each range.";
+  GTEST_SKIP() << "Expected to fail: bug 4542.";
+}
+
 }  // namespace
 }  // namespace holdfast::sim
