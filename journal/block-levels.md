@@ -45,7 +45,7 @@ A put beside two silent or slow keepers is coded twice, and takes at least 0.4 s
 [Bug 4542](bugs/4542-delay-keeps-blocks-unsafe.md) needs a rank to tell a delay from a queue of repair's making.
 
 My first form kept the least `queue()` since repair became due. It failed in the simulator: that figure is a peak, which fades to zero between a quiet rank's round trips. The mean base fell from 65 ms to 6 ms within 4 s, and then every round trip looked like a queue.
-The second takes the least of real round trips over 2 to 4 s, from a round's later answers, as those have crossed domains. Twice that is no queue, up to 0.4 s. Ranks then saw none after the first second.
+The second takes the least of real round trips over 2 to 4 s, from a round's later answers, as those have crossed domains. Twice that is no queue, up to 0.4 s. Ranks then saw next to none. I had expected that to mend the test, but the transfers' windows have the same fault, and the bug stays open for them.
 
 Copies and optional rewrites still give way to any delay.
 

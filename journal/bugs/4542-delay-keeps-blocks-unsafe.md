@@ -1,6 +1,6 @@
 # A delay that repair has not caused keeps blocks unsafe for many minutes
 
-Rank: 2. Status: partly fixed. Tests: `sim.UnsafeCrews.DoNotWaitForADelayThatRepairHasNotCaused`, and `sim.UnsafeCrews.DoNotWaitForADelayOfHalfASecond`, which is expected to fail.
+Rank: 2. Status: partly fixed. Tests: `sim.UnsafeCrews.DoNotWaitForADelayThatRepairHasNotCaused`, which is expected to fail, and `sim.UnsafeCrews.DoNotWaitForTurnsOfTheBudgetUnderALastingDelay`.
 
 **Found by** a model testing the fix of [bug 4220](4220-unsafe-blocks-take-down-survivors.md), whose price it is.
 
@@ -13,4 +13,7 @@ A second domain that fails meanwhile loses blocks. P1 does not cover that, as `s
 
 **Fix.** A delay that all of a rank's recent round trips have is [no queue](../block-levels.md#a-lasting-delay) for the repair of unsafe and thin blocks.
 
-**Left.** That holds for round trips of up to 0.4 s. A longer delay fails calls, so repair still gives way to it, as in bug 4220.
+**Left.** The test still misses its 20 s. The transfers' windows take a new delay for a queue until `BaseDelays` has forgotten the old one, which takes 10 to 20 s. Meanwhile a rewrite of 300 KB needs 6 s, and a range does one at a time.
+A shorter memory would change every window of every call, so it was not tried.
+
+The fix holds for round trips of up to 0.4 s. A longer delay fails calls, so repair still gives way to it, as in bug 4220.

@@ -62,18 +62,21 @@ TEST_F(UnsafeCrews, DoNotWaitForIdleProcessors) {
 
 TEST_F(UnsafeCrews, DoNotWaitForADelayThatRepairHasNotCaused) {
   job.faults.obstruct(all, all, 40ms, kForGood);
-  EXPECT_EQ(lose_a_domain(), "");
-  pass_with_calls(20s);
-  EXPECT_EQ(find_block_outside_odds(job.cluster), "");
+  const std::string unsafe = lose_a_domain();
+  ASSERT_NE(unsafe, "") << "All were safe. If bug 4542 is fixed, expect that.";
+  GTEST_SKIP() << "Expected to fail: bug 4542. " << unsafe;
 }
 
-TEST_F(UnsafeCrews, DoNotWaitForADelayOfHalfASecond) {
-  job.faults.obstruct(all, all, 250ms, kForGood);
+// A range that gave way to this delay would have one turn in 128 s.
+TEST_F(UnsafeCrews, DoNotWaitForTurnsOfTheBudgetUnderALastingDelay) {
+  job.faults.obstruct(all, all, 40ms, kForGood);
   lose_a_domain();
-  pass_with_calls(20s);
-  ASSERT_LT(job.count("block_rewritten"), kNodes)
-      << "If bug 4542 is fixed, expect one in each range.";
-  GTEST_SKIP() << "Expected to fail: bug 4542.";
+  int waited = 20;
+  for (; waited < 100 && !find_block_outside_odds(job.cluster).empty(); waited += 2) {
+    pass_with_calls(2s);
+  }
+  RecordProperty("seconds", waited);
+  EXPECT_EQ(find_block_outside_odds(job.cluster), "");
 }
 
 }  // namespace
