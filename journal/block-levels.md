@@ -7,7 +7,7 @@ Six functions judged whether a block was safe, from four sets of rows. So `statu
 
 ## The rule
 
-`level_of` gives critical, unsafe, thin or full, from a block's confirmed rows. The full margin is the least for which a random 5% take more than that from any crew under 1 time in 4,000. It is 8 at 2,000 nodes. Up to 40 nodes promise 1 implies it, so puts there are as they were.
+`level_of` gives critical, unsafe, thin or full, from a block's confirmed rows. The full margin is the least for which a random 5% take more than that from any crew under 1 time in 4,000. It is 8 at 2,000 nodes. From 600 to 750 nodes, four copies use up most of the manual's 1 in 1,000, and blocks get only what is left. Without that, `plan` gave 1 in 970 for 700 nodes whose blocks each lacked a keeper. Up to 40 nodes promise 1 implies it, so puts there are as they were.
 
 | Who asks | Needs |
 |---|---|
@@ -27,7 +27,7 @@ Six functions judged whether a block was safe, from four sets of rows. So `statu
 
 ## What it costs
 
-Codes at launch are the same in all 19 shapes that I compared. After a domain's loss some have more parity, so `holdfast plan` asks for more memory in five of them. These are for 100 GB:
+Codes at launch are the same in all 19 shapes that I compared. From 600 to 750 nodes some have one more parity row, such as 8+8 for 9+7. After a domain's loss some have more parity, so `holdfast plan` asks for more memory in five of them. These are for 100 GB:
 
 | Nodes, and nodes in a domain | Before | After |
 |---|---|---|

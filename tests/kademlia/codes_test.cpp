@@ -122,6 +122,13 @@ TEST(Codes, OfEvenJobs) {
   }
 }
 
+TEST(Codes, KeepTheOddsWhereCopiesUseNearlyAllOfThem) {
+  for (const uint32_t nodes : {680, 700, 720, 740}) {
+    const Layout layout(uniform_sites(nodes, 1, 20), 0);
+    EXPECT_LT(coded_odds_of(layout, odds_of(layout)).loss_one_short, kMostChanceOfLoss) << nodes;
+  }
+}
+
 // More sets of nodes are more ways to lose a block.
 TEST(Codes, KeepTheirOddsWhenUnevenNodesMakeMoreCrews) {
   std::vector<Site> sites;

@@ -85,12 +85,17 @@ uint32_t most_lost_to_a_fault(const Layout& layout, std::span<const Rank> keeper
   return std::max(most_on_two_nodes(layout, keepers), most_in_a_domain(layout, keepers));
 }
 
-uint32_t margin_for_odds(uint32_t nodes, uint32_t crew_size, uint32_t seats) {
-  const uint32_t keepers = std::min({crew_size, nodes, uint32_t{kMostRows}});
+uint32_t margin_for_odds(const Layout& layout, uint32_t crew_size) {
+  const uint32_t nodes = layout.node_count();
+  const auto on_any_set = [&](uint32_t size, uint32_t hits) {
+    return chance_of_hits(nodes, std::min({size, nodes, uint32_t{kMostRows}}), hits) *
+           layout.crew_seats() / size;
+  };
+  // In a job that is nearly large enough for another copy, blocks get what the copies leave.
+  const double left = kMostChanceOfLoss - on_any_set(layout.copies(), layout.copies());
+  const double most = left > 0 ? std::min(left, kMostChanceOfBlockLoss) : kMostChanceOfBlockLoss;
   uint32_t margin = 0;
-  while (chance_of_hits(nodes, keepers, margin + 1) * seats / crew_size > kMostChanceOfBlockLoss) {
-    ++margin;
-  }
+  while (on_any_set(crew_size, margin + 1) > most) ++margin;
   return margin;
 }
 

@@ -26,9 +26,9 @@ enum class Level : uint8_t {
 // The one judge of a block that has a row on each of `keepers`, which are of one crew.
 Level level_of(const Layout& layout, uint32_t data_rows, std::span<const Rank> keepers);
 
-// For Layout::margin_of, in a job whose crews have `seats` together. It counts hits on the whole
-// crew, so it holds whichever keepers each block lacks, and however many data rows it has.
-uint32_t margin_for_odds(uint32_t nodes, uint32_t crew_size, uint32_t seats);
+// For Layout::margin_of. It counts hits on the whole crew, so it holds whichever keepers each block
+// lacks, and however many data rows it has.
+uint32_t margin_for_odds(const Layout& layout, uint32_t crew_size);
 
 struct CodeChoice {
   Code code;

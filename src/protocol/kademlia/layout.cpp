@@ -157,7 +157,7 @@ void Layout::find_margins() {
   margins_.clear();
   for (const RangeId range : distinct_crews_) {
     const auto [margin, is_new] = margins_.try_emplace(crew_of(range).size());
-    if (is_new) margin->second = margin_for_odds(node_count(), margin->first, crew_seats_);
+    if (is_new) margin->second = margin_for_odds(*this, margin->first);
   }
 }
 
