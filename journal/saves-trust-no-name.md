@@ -42,4 +42,5 @@ It shared nothing, because it once shared damage and reported success. But it is
 It now shares with the newest, ignores the limits on shares and waste, appears, and then reads back. The store is sealed and still there, so damage costs only a second save.
 
 The read comes before the sync, since the kernel writes the files out even after a kill, while a second save needs the ranks. The spoiled snapshot stays until the second is there, so a kill in between gives an error and not older data.
+It rotates the series once it is synced, as every preemption now makes one, and a store that only `launch` saves would never remove them. It then keeps three in place of two, since the newest two share files.
 An ordinary second save would have needed no new request, but every emergency save would then leave two snapshots, and write the small values twice.

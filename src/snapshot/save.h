@@ -38,7 +38,7 @@ struct SaveHooks {
   std::function<void(std::string_view)> log;
   bool is_jobs_saver = false;  // The caller is the rank by which the job saves itself.
   // The job is about to be killed; see kHastyMark. The save first seals the store for good. It
-  // removes no older snapshot, as it may not last.
+  // removes no older snapshot until it is synced, as it may not last.
   bool is_hasty = false;
   SharingBase base = SharingBase::kNewest;
 };

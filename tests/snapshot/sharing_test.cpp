@@ -199,6 +199,19 @@ TEST_F(Sharing, AHastySaveThatHasSharedDamageSavesAgain) {
   EXPECT_EQ(list_series(root).size(), 2);
 }
 
+TEST_F(Sharing, AHastySaveRotatesButLeavesASeparateCopy) {
+  for (const uint32_t keep : {1, 2, 3}) {
+    const SeriesOptions series{.directory = root / std::to_string(keep), .keep = keep};
+    for (int count = 0; count < 4; ++count) extend_series(job, series);
+    seal();
+    extend_series(job, series, {.is_hasty = true});
+    const std::vector<SeriesEntry> kept = list_series(series.directory);
+    ASSERT_EQ(kept.size(), keep == 1 ? 1 : 3);
+    damage(a_pack_of(kept.front().path));
+    EXPECT_EQ(thrown([&] { contents_of(kept.back().path); }) == kNoError, keep > 1);
+  }
+}
+
 TEST_F(Sharing, TheTwoNewestOfASeriesHaveNoFileInCommon) {
   std::vector<size_t> written;
   while (written.size() < 6) {
