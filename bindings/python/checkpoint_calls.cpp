@@ -1,5 +1,6 @@
 #include "ensemble_arguments.h"
 #include "ensemble_calls.h"
+#include "holdfast/binding.h"
 
 namespace holdfast::python {
 namespace {

@@ -13,12 +13,15 @@ Numbers are not consecutive. All testers were models.
 
 | Bug | Rank | What went wrong |
 |---|---|---|
-| [4800](4800-put-leaves-block-outside-the-odds.md) | 1 | Six acknowledged blocks were lost when 5% of 2,000 nodes were killed |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
+| [523](523-cut-between-followers.md) | 2 | A cut between two followers held up every block, and failed the largest for good |
+| [630](630-no-respawn-after-warning.md) | 2 | For five minutes after a warning SIGTERM, `launch --respawn` restarted no rank |
+| [844](844-chained-job-is-refused.md) | 2 | Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before |
 | [1060](1060-overload-collapses-with-weak-machines.md) | 2 | An overloaded job with two weak machines serves almost nothing, and suspends healthy ranks |
 | [1152](1152-requeued-case-timed-out.md) | 2 | A test's requeued job did not end in 90 s |
+| [1953](1953-weakest-machine-starves.md) | 2 | The weakest machine's own blocks starved while all ranks read |
 | [1956](1956-full-job-stalls-for-seconds.md) | 2 | On 16,000 ranks, small calls stalled for up to 6.7 s, and healthy ranks were suspended |
 | [2004](2004-full-job-drops-firewalled-holders.md) | 2 | A range whose other holders are behind a firewall can stay down, if no rank has memory |
 | [2014](2014-full-job-ignores-returned-holder.md) | 2 | After two crashes in a job that lacks room, keys stay unavailable though a rank that is up has them |
@@ -27,15 +30,36 @@ Numbers are not consecutive. All testers were models.
 | [2114](2114-weak-node-cannot-put-while-all-read.md) | 2 | While all ranks read blocks at full speed, a slightly weaker node's puts fail for over 30 s |
 | [2124](2124-old-kernels-hide-socket-owners.md) | 2 | Where the kernel does not list sockets, another user can hide a launch's local sockets |
 | [2131](2131-reserve-without-memory-is-not-read.md) | 2 | A last copy cannot be read or saved while its rank has no memory |
+| [2132](2132-no-read-below-the-floor.md) | 2 | A job that is below the floor answers no get, though ranks that run have every key |
 | [2133](2133-block-in-tail-keeps-full-range-down.md) | 2 | A large value in a range's tail keeps it down, if no rank has the memory for it |
 | [2700](2700-slow-host-shuts-out-other-guests.md) | 2 | Several guests on one slow link make the block calls of their gateway's other guests fail |
 | [2721](2721-lossy-link-gets-no-detour.md) | 2 | A link that loses some of its packets is not routed around, and calls keep failing |
 | [2724](2724-detour-keeps-its-slow-hop.md) | 2 | A detour keeps a hop whose path has slowed, and puts fail though other hops are fast |
+| [2900](2900-drain-of-full-store-never-returns.md) | 2 | In a full store, `drain` sends its rank away and then never returns |
 | [2902](2902-failed-keepers-wait-for-each-other.md) | 2 | Ranks that end after an error all wait for good, though the blocks need only one of them |
 | [2949](2949-node-without-dials-either-way.md) | 2 | A node that can neither take nor make connections fails calls on its large values, in a `SAFE` job |
+| [3326](3326-slow-signal-handler-stops-rank.md) | 2 | A rank serves nobody while a signal handler runs on a thread that was in a wait |
+| [3328](3328-slow-page-of-value-stops-rank.md) | 2 | While a small put waits for a page of its value, the whole rank stands still |
+| [3466](3466-death-of-deputy-fails-resume.md) | 2 | A job cannot resume if rank 0 cannot read its snapshot, and the rank that it asks instead dies |
+| [3502](3502-drain-that-floor-forbids-never-returns.md) | 2 | A drain waits for its whole timeout if the others have no room for the floor's copies |
 | [3520](3520-node-without-dials-keeps-values-unreadable.md) | 2 | Values of 60 KB on a node that can neither take nor make connections stay unreadable, in a `SAFE` job |
+| [3542](3542-run-ignores-sigterm-after-kill-in-hung-directory.md) | 2 | While the job's directory hangs, `run` passes no signal on once a rank has been killed |
+| [4041](4041-leaver-and-floor-wait-for-each-other.md) | 2 | A small, full job refuses writes for good, as a leaver and the floor wait for each other |
+| [4191](4191-looping-process-hides-before-the-save.md) | 2 | A member is not restarted if one process loops while another waits, before either has saved the step |
 | [4301](4301-writes-wait-for-room-that-is-never-freed.md) | 2 | In a nearly full store, writes wait for good instead of ending `Full` |
 | [4302](4302-benches-slow-a-burst-on-busy-processors.md) | 2 | With benches a burst on busy processors is slower, and more of its calls pass 2 s |
+| [4523](4523-waiting-thin-ranks-starve-their-storers.md) | 2 | With hundreds of ranks a core, thin ranks that wait keep an overload going |
+| [4542](4542-delay-keeps-blocks-unsafe.md) | 2 | A delay that repair has not caused keeps blocks unsafe for many minutes |
+| [4620](4620-chain-keeps-to-its-detour.md) | 2 | Large puts failed for good if a cut between two followers had a detour already |
+| [5007](5007-critical-repair-keeps-to-no-budget.md) | 2 | Critical rewrites and urgent copies keep to no budget, so their storm could fill the uplinks |
+| [5700](5700-blocks-queue-at-weak-machine.md) | 2 | Puts of blocks wait for over 30 s at a weak machine that is not suspended |
+| [5703](5703-patient-puts-of-many-guests-starve.md) | 2 | With `retry_for`, some of a busy rank's guests never store their block |
+| [5704](5704-puts-of-many-guests-collapse.md) | 2 | When a rank's guests put more blocks than it has room for, goodput collapses |
+| [5705](5705-repeated-puts-of-many-threads-starve.md) | 2 | When a rank's threads put more blocks than it has room for, some never get a turn |
+| [5712](5712-seeds-leave-range-down.md) | 2 | Some seeds leave a range down for 30 s, or waiting for a silent rank |
+| [5714](5714-slow-links-keep-mended-node-out.md) | 2 | On very slow links a mended node stays out, and most blocks fail beside two slow domains |
+| [5715](5715-no-heir-and-hung-stop.md) | 2 | No heir took over from a hung rank 0, and `serve --stop` can hang |
+| [5716](5716-quick-restarts-and-killed-drain.md) | 2 | Quick restarts may prevent all saves, and a killed `drain` may block `--respawn` |
 | [22](022-fortran-empty-array.md) | 3 | Fortran refuses some empty arrays, such as `z(1:-1)` |
 | [79](079-snapshot-gives-up-or-holds-long.md) | 3 | A job whose primaries kept changing gave a snapshot up after 32 cuts, and a slow job holds writes for over 200 ms |
 | [115](115-calls-late-on-a-crowded-core.md) | 3 | On a crowded core, a call can take over 2 s behind another thread's flood |
@@ -45,43 +69,37 @@ Numbers are not consecutive. All testers were models.
 | [422](422-slow-process-cannot-resume.md) | 3 | `resume` refuses a process of the present life that is `keep` steps behind the others |
 | [470](470-member-is-warned-twice.md) | 3 | Where Slurm tracks all of a step's processes, members get its warning signal twice |
 | [838](838-dev-stderr-empties-output.md) | 3 | Under `launch`, a rank's `echo > /dev/stderr` emptied its file, and its later lines never reached the job's output |
-| [844](844-chained-job-is-refused.md) | 3 | Jobs that were chained by `singleton` all failed in `open` while Slurm was still ending the one before |
 | [1541](1541-repeated-call-starves-on-a-busy-rank.md) | 3 | On a rank with no processor time left, a repeated call waits for 5 to 7 s |
 | [1603](1603-large-coded-puts-miss-their-deadline.md) | 3 | A large put that fitted its deadline in whole copies can miss it when it is coded |
 | [1854](1854-coded-endings-crawl-on-slow-links.md) | 3 | On very slow links, a coded job takes about a minute to hand over or close |
 | [1855](1855-lossy-node-stays-on-shared-card.md) | 3 | A lossy node can stay in if it shares its network card with healthy ones |
 | [1952](1952-first-block-fills-a-slow-path-twice.md) | 3 | A block filled a slow path, which then seemed cut |
-| [1953](1953-weakest-machine-starves.md) | 3 | The weakest machine's own blocks starved while all ranks read |
 | [2103](2103-full-store-refuses-smaller-value.md) | 3 | A full store refuses to replace a block by a smaller value |
 | [2117](2117-path-that-slows-under-blocks-stalls-small-calls.md) | 3 | A path that slows while it carries blocks stops the small calls of its ranges for many seconds |
 | [2123](2123-conda-build-has-replaceable-names.md) | 3 | In a build with conda-forge's libraries, a program's functions can replace libsodium's and utf8proc's |
-| [2132](2132-no-read-below-the-floor.md) | 3 | A job that is below the floor answers no get, though ranks that run have every key |
 | [2211](2211-some-turns-still-grow-with-the-data.md) | 3 | Some turns of a rank's loop still grow with the data |
 | [2305](2305-ranges-read-together-move-whole-value.md) | 3 | `get_range` moves the whole value when several ranks read their parts at once |
 | [2451](2451-put-repeated-by-new-guest-starts-afresh.md) | 3 | A put that is repeated through a new attachment never goes on from its pieces |
 | [2601](2601-put-repeated-by-other-rank-starts-afresh.md) | 3 | A put that is repeated through another rank never goes on from its pieces |
-| [2900](2900-drain-of-full-store-never-returns.md) | 3 | In a full store, `drain` sends its rank away and then never returns |
 | [2903](2903-full-store-refuses-to-shrink-block.md) | 3 | A full store refuses to replace a block by a value of an eighth of its size |
 | [3020](3020-opening-a-ledger-writes-many-keys.md) | 3 | Opening a ledger writes 17 to 1,025 keys, where one was promised |
 | [3061](3061-large-gets-wait-after-overload.md) | 3 | Two seconds after an overload, a rank lets large gets out too slowly |
-| [3326](3326-slow-signal-handler-stops-rank.md) | 3 | A rank serves nobody while a signal handler runs on a thread that was in a wait |
-| [3328](3328-slow-page-of-value-stops-rank.md) | 3 | While a small put waits for a page of its value, the whole rank stands still |
 | [3440](3440-slow-keeper-closes-coders-window.md) | 3 | One keeper on a slow link makes a healthy rank's put of a block fail now and then |
-| [3466](3466-death-of-deputy-fails-resume.md) | 3 | A job cannot resume if rank 0 cannot read its snapshot, and the rank that it asks instead dies |
-| [3484](3484-erasure-does-not-count-log-in-use.md) | 3 | `erase_prefix` can count a few records less than a log in use had |
-| [3502](3502-drain-that-floor-forbids-never-returns.md) | 3 | A drain waits for its whole timeout if the others have no room for the floor's copies |
-| [3542](3542-run-ignores-sigterm-after-kill-in-hung-directory.md) | 3 | While the job's directory hangs, `run` passes no signal on once a rank has been killed |
 | [3765](3765-rolling-loss-takes-coded-blocks.md) | 3 | When five of 16 nodes lose power, one every 3 s, most coded blocks are lost, though whole copies would survive |
 | [3922](3922-mended-link-stays-unused-behind-slow-hop.md) | 3 | A mended link stays unused if its hop is no longer quick, and a range then stays out of place |
 | [4040](4040-four-tests-pass-by-their-seed.md) | 3 | Four simulated tests of blocks fail with a quarter to half of all seeds |
-| [4041](4041-leaver-and-floor-wait-for-each-other.md) | 3 | A small, full job refuses writes for good, as a leaver and the floor wait for each other |
-| [4191](4191-looping-process-hides-before-the-save.md) | 3 | A member is not restarted if one process loops while another waits, before either has saved the step |
 | [4300](4300-burst-takes-a-third-longer-than-its-links.md) | 3 | A burst on full links takes 1.3 times what they need, or more |
 | [4482](4482-array-does-not-fit-a-limit-that-has-room.md) | 3 | An array is refused by a prefix that has room for it |
-| [4523](4523-waiting-thin-ranks-starve-their-storers.md) | 3 | With hundreds of ranks a core, thin ranks that wait keep an overload going |
-| [4542](4542-delay-keeps-blocks-unsafe.md) | 3 | A delay that repair has not caused keeps blocks unsafe for many minutes |
 | [4680](4680-kept-out-node-counts-as-silent.md) | 3 | `launch` replaces a node that runs and answers, as the store keeps it out |
-| [4700](4700-woken-rank-0-discards-later-save.md) | 3 | A rank 0 that woke in its start discards the save that a later store is writing |
+| [5413](5413-thin-leaver-is-not-run-again.md) | 3 | After a resume, a thin rank that had ended is not run again |
+| [5702](5702-many-calling-threads-suspend-their-node.md) | 3 | A healthy node is suspended as slow, because its program calls from many threads |
+| [5707](5707-failure-after-network-blip-noticed-late.md) | 3 | A node that falls silent just after a short outage of the switch is noticed seconds late |
+| [5708](5708-lopsided-job-benches-nobody.md) | 3 | In a job whose nodes are mostly in one domain, every small call waits for a late holder |
+| [5709](5709-status-call-passes-2-s.md) | 3 | `status()` takes over 3 s while a rank that the job cannot suspend is silent |
+| [5710](5710-repair-is-slower.md) | 3 | Repair is slower than in 0.6.0, and the whole job ended with 2,182 ranges short |
+| [5711](5711-overdue-calls-in-two-hours-of-faults.md) | 3 | In two hours of faults on crowded cores, six calls passed 2 s and memory grew by 12% |
+| [5713](5713-erases-in-full-store-on-few-nodes.md) | 3 | Erases in a full store are acknowledged on under three nodes |
+| [5717](5717-drain-leaves-job-that-one-domain-stops.md) | 3 | `drain` without `--force` leaves a job that the loss of one domain stops |
 
 ## Fixed
 
@@ -400,7 +418,6 @@ Numbers are not consecutive. All testers were models.
 | [520](520-slow-or-lossy-path-between-holders.md) | 2 | If only the path between two holders was slow or lossy, their ranges' large puts failed for good |
 | [521](521-loss-between-two-domains.md) | 3 | Heavy loss between two domains suspends nodes on both sides, or too few |
 | [522](522-large-cut-to-caller.md) | 3 | If large packets were dropped between a caller and a primary that share no range, half its blocks failed |
-| [523](523-cut-between-followers.md) | 2 | A cut between two followers held up every block, and failed the largest for good |
 | [524](524-waits-wake-late-after-two-cuts.md) | 3 | With hops, waits sometimes woke seconds late |
 | [550](550-daemon-thread-in-finalizer.md) | 1 | A Python daemon thread in a finalizer crashed its rank at a normal end |
 | [551](551-guest-close-outlasts-timeout.md) | 3 | A guest's `close` outlasted its timeout |
@@ -422,7 +439,6 @@ Numbers are not consecutive. All testers were models.
 | [627](627-job-from-member-restarts-empty.md) | 1 | An ensemble that a member had submitted went on with an empty store when all its servers died |
 | [628](628-comment-with-digit-splits-chassis.md) | 1 | A comment that began with a digit became part of a domain's name, so one chassis could hold every copy |
 | [629](629-full-store-of-blocks-does-not-restore.md) | 2 | The snapshot of a full store of large values did not restore with the same settings |
-| [630](630-no-respawn-after-warning.md) | 3 | For five minutes after a warning SIGTERM, `launch --respawn` restarted no rank |
 | [631](631-rotation-removes-target-of-link.md) | 1 | Rotation removed the target of a link that it kept |
 | [632](632-overtaken-snapshot-command-fails.md) | 3 | A `holdfast snapshot` that two periodic saves overtook failed, and blamed its path |
 | [633](633-stop-misses-job-after-killed-one.md) | 3 | If a directory's last job had been killed, `serve --stop` did not stop the one that was gathering |
@@ -1027,6 +1043,7 @@ Numbers are not consecutive. All testers were models.
 | [3481](3481-own-zarr-store-loses-the-rules-for-shards.md) | 1 | Through a program's own Zarr store, a read gives another chunk of its shard, and a lost shard cannot be written |
 | [3482](3482-last-row-of-format-2-is-unwritable.md) | 3 | After a reset, a write of all of a Zarr chunk raises `Lost` if the array has format 2 and the row is given by its index |
 | [3483](3483-interrupted-xarray-write-overwrites-later-one.md) | 1 | After Ctrl-C, xarray's write of a Dask array goes on, and overwrites a later write |
+| [3484](3484-erasure-does-not-count-log-in-use.md) | 1 | `erase_prefix` can count a few records less than a log in use had |
 | [3500](3500-full-store-never-evicts-returned-node.md) | 2 | In a full store, a returned node shuts its spare out, and the launch fails |
 | [3501](3501-eviction-comes-after-spare-lost-power.md) | 2 | `launch` kills a returned rank though its spare has lost power |
 | [3540](3540-zarr-store-freezes-settings-of-dask.md) | 2 | `store.zarr` imports Dask, which fails at exit or for a malformed file, and fixes its settings too early |
@@ -1121,7 +1138,116 @@ Numbers are not consecutive. All testers were models.
 | [4541](4541-keys-below-floor-wait-for-budget.md) | 2 | After a restart, keys that refused writes waited for the background budget |
 | [4600](4600-woken-rank-0-launches-on-what-it-knew.md) | 1 | A rank 0 that woke in its start launched an empty store on what it knew before |
 | [4610](4610-late-put-changes-a-repeats-bytes.md) | 1 | A put whose ticket was forgotten replaced the result that its repeat had stored |
-| [4620](4620-chain-keeps-to-its-detour.md) | 2 | Large puts failed for good if a cut between two followers had a detour already |
 | [4640](4640-guest-stays-with-gateway-that-misses-nobody.md) | 2 | A guest stays for good with a cut-off gateway that misses no heartbeat |
+| [4700](4700-woken-rank-0-discards-later-save.md) | 3 | A rank 0 that woke in its start discards the save that a later store is writing |
+| [4800](4800-put-leaves-block-outside-the-odds.md) | 1 | Six acknowledged blocks were lost when 5% of 2,000 nodes were killed |
 | [4801](4801-late-calls-hide-a-loss-in-the-verdict.md) | 2 | `chaos` and `check` said that promise 1 was kept in a run that had lost blocks |
 | [4802](4802-member-waits-for-a-parent-that-began-again.md) | 2 | A rank that was cut off while rank 0 began again never registered, and the start timed out |
+| [5000](5000-nearly-full-store-never-regains-the-odds.md) | 1 | After two deaths a nearly full store never repaired its blocks for the odds, and 5% then lost 177 of 268 |
+| [5001](5001-unconfirmed-rows-put-repair-off.md) | 1 | For 20 s after each change of a primary, repair counted fragments that had never arrived |
+| [5002](5002-status-claims-domain-of-spares.md) | 1 | `status` promised "any one domain" to a job that was launched in one, and a domain's loss took every block |
+| [5003](5003-settle-confirms-lost-block.md) | 1 | `settle` confirmed a put whose block was unsafe or lost |
+| [5004](5004-more-nodes-give-no-code.md) | 2 | After a lost chassis restarted in one of the others, a planned store was `Full` for good |
+| [5005](5005-hiccups-keep-blocks-unsafe.md) | 2 | A range's blocks were never repaired while its primary had hiccups |
+| [5006](5006-dropped-stripe-after-old-values.md) | 1 | A current head named a stripe that had been dropped |
+| [5200](5200-signalled-mpiexec-passes-for-done.md) | 1 | Without Slurm, a member whose `mpiexec` was signalled passed for done |
+| [5201](5201-warning-hides-later-crash.md) | 1 | Without Slurm, a member that had handled a warning could crash and pass for done |
+| [5202](5202-one-failed-process-never-restarts-member.md) | 2 | Without Slurm, a member was not restarted while any of its processes ran |
+| [5203](5203-killed-member-passes-for-done.md) | 1 | A hung member that was given up passed for done after the store resumed |
+| [5204](5204-flux-kills-member-whose-processes-end-apart.md) | 2 | Flux killed a sound member whose processes ended over 30 s apart |
+| [5205](5205-mpi-command-passes-for-its-member.md) | 1 | Any `--mpi` command's exit code was taken for the member's |
+| [5206](5206-given-up-member-runs-on.md) | 3 | The other processes of a member that was given up ran on |
+| [5207](5207-unset-variable-reaches-the-ranks.md) | 1 | Without Slurm, variables that the script had unset came back |
+| [5208](5208-remote-ranks-ignore-umask.md) | 2 | Without Slurm, snapshots were readable by others despite the script's umask |
+| [5209](5209-remote-ranks-lack-stack-limit.md) | 2 | Without Slurm, ranks and members lacked the script's resource limits |
+| [5210](5210-pbs-array-lacks-its-index.md) | 3 | The ranks of a PBS array lacked `PBS_ARRAY_INDEX` |
+| [5211](5211-subjobs-share-a-store.md) | 1 | Subjobs of a PBS array with one `--job` resumed each other's store |
+| [5212](5212-member-gets-gpus-of-first-host.md) | 3 | Under PBS, all of a member's processes named the GPUs of its first host |
+| [5213](5213-flux-hides-gpus.md) | 3 | Under Flux, ranks and members saw no GPU |
+| [5214](5214-cut-off-host-gets-member-given-up.md) | 2 | A member on a host that was cut off was given up beside a spare |
+| [5215](5215-store-outage-gives-members-up.md) | 2 | An outage of the store used up every member's failures |
+| [5216](5216-host-without-file-system-idles-ensemble.md) | 2 | A host that lost the file system idled the whole ensemble |
+| [5217](5217-pause-of-first-host-ends-restarts.md) | 2 | Under PBS or Flux, a pause of the first host ended all restarts |
+| [5218](5218-ensemble-outlives-its-dead-store.md) | 2 | An ensemble whose servers had all ended for good never failed |
+| [5219](5219-member-misses-restart-after-move.md) | 2 | A member did not restart if one of its nodes moved while another was lost and then returned |
+| [5220](5220-flux-queue-holds-up-restarts.md) | 2 | Under Flux, a start that waited in the queue held up all later ones for good |
+| [5221](5221-spare-shrinks-every-member.md) | 3 | A host that was listed less often shrank every member |
+| [5222](5222-spare-outside-the-topology.md) | 3 | A spare that the topology file lacked was found useless only when it was needed |
+| [5223](5223-emergency-save-fails-beside-node-without-file-system.md) | 2 | An emergency save was reported as failed if one node had lost the file system |
+| [5224](5224-ensemble-that-cannot-be-saved-never-ends.md) | 2 | An ensemble whose last save kept failing never ended |
+| [5300](5300-archived-snapshots-make-job-reuse-numbers.md) | 1 | A job whose snapshots are moved out numbers from 1 again, so a resume takes an older one |
+| [5301](5301-equal-numbers-resume-older-snapshot.md) | 1 | Two snapshots of a series get one number, and the next job resumes from the older |
+| [5302](5302-hung-archive-stops-last-snapshot.md) | 1 | An archive whose file system hangs stops every later save, though the snapshot directory is sound |
+| [5303](5303-rotation-breaks-snapshots-that-share-a-link.md) | 1 | A save shares a symbolic link in place of a pack, and rotation then breaks every kept snapshot |
+| [5304](5304-link-that-makes-a-symlink.md) | 1 | Where `link` makes a symbolic link, a job closes with 0 and no kept snapshot can be read |
+| [5305](5305-rotation-removes-snapshot-named-partial.md) | 1 | The job removes a finished snapshot, because of the name that it was given |
+| [5306](5306-snapshot-reader-hides-lost-tasks.md) | 1 | A snapshot's reader gives what a reset has left of a growing ledger as if that were all |
+| [5307](5307-totals-of-lost-growing-ledger.md) | 1 | After a reset, the totals of a growing ledger are short, with no error |
+| [5308](5308-pipe-hangs-saves.md) | 2 | Another user's named pipe hangs every save in a shared folder |
+| [5309](5309-other-user-owns-blocks-of-snapshot.md) | 2 | Another user gets a job to put that user's files into its snapshot, and destroys it |
+| [5310](5310-many-prefix-snapshots-fail-as-overload.md) | 3 | When many members archive their prefixes at once, the later saves fail on a healthy job |
+| [5311](5311-purge-of-empty-folders-detaches-store.md) | 3 | A purge of empty folders detaches a running store |
+| [5312](5312-snapshot-reader-reads-whole-step.md) | 3 | Asking a snapshot for its latest checkpoint's number reads the whole step |
+| [5313](5313-emergency-save-syncs-another-descriptor.md) | 1 | On BeeGFS an emergency save is called synced while it is in the servers' memory |
+| [5314](5314-power-cut-undoes-name-of-snapshot.md) | 1 | On Lustre a power cut just after a reported save can leave it under its partial name |
+| [5315](5315-hung-mount-beside-snapshots.md) | 2 | A file system that hangs is mounted beside the snapshots, and every save hangs on it |
+| [5316](5316-stranger-makes-snapshot-directory.md) | 2 | Another user makes the snapshot directory first, and can then replace its snapshots |
+| [5317](5317-emergency-save-rewrites-unchanged-blocks.md) | 1 | An emergency save writes all blocks anew, and so is killed, though few have changed |
+| [5318](5318-one-damaged-file-breaks-all-kept-snapshots.md) | 1 | One damaged or purged file breaks every snapshot that a series keeps |
+| [5319](5319-object-store-fails-save-with-no-advice.md) | 3 | The manual allows saves on a mounted object store, where they cannot work |
+| [5320](5320-results-of-finished-ledger-are-short.md) | 1 | After a reset, a finished ledger's results are short, with no error |
+| [5321](5321-copy-hides-newer-snapshot-of-another-store.md) | 1 | In a copy of a series, a job resumes from old data, though the original is refused |
+| [5322](5322-cut-short-copy-revives-retired-ledgers.md) | 1 | A copy of a snapshot that lacks its last file passes for whole, and retired ledgers run again |
+| [5323](5323-snapshot-unpacked-into-series.md) | 1 | A newer snapshot whose files are copied into the series' own folder is passed over |
+| [5400](5400-paused-rank-discards-later-steps.md) | 1 | A rank that paused before `resume_all(at_most)` discarded every later checkpoint |
+| [5401](5401-survivors-resume-from-discarded-step.md) | 1 | `resume_all` gave the survivors a step that had been discarded |
+| [5402](5402-cpp-finish-of-view-repeats-last-payload.md) | 1 | `finish` over a lazy list gave every child the last payload |
+| [5403](5403-thin-rank-cannot-open-next-store.md) | 2 | A thin rank that closed one store and opened the next read a destroyed object |
+| [5404](5404-run-misses-kill-just-after-close.md) | 1 | `run` exited with 0, though a rank was killed just after its `close` |
+| [5405](5405-thin-ranks-time-out-in-restore.md) | 2 | Thin ranks timed out in a restore that was advancing |
+| [5406](5406-thin-ranks-beyond-guest-places.md) | 2 | A storer evicted its own thin ranks in turn, for as long as the job ran |
+| [5407](5407-thin-rank-has-a-guests-waits.md) | 3 | A thin rank could have only a guest's 16,384 waits |
+| [5408](5408-freezing-task-takes-every-thin-rank.md) | 2 | A task that froze its owner took one thin rank after another |
+| [5409](5409-barrier-leaves-out-thin-rank-yet-to-open.md) | 3 | A barrier left out a thin rank that had yet to open, once a storer of its node failed |
+| [5410](5410-fast-writers-fill-limit.md) | 2 | Writers that ran ahead filled their prefix's limit, and no more steps became whole |
+| [5411](5411-restart-lifts-limit.md) | 3 | A restart without `HOLDFAST_LIMITS` lifted the limit on its range |
+| [5412](5412-barrier-leaves-out-strays.md) | 3 | A barrier left out live thin ranks whose node's storers had died or paused |
+| [5414](5414-versions-run-out.md) | 1 | Nothing checked the end of a range's versions |
+| [5415](5415-fortran-absent-into-crashes.md) | 2 | Fortran: an absent optional `into` of assumed rank crashed `get_many` |
+| [5416](5416-cut-link-closes-job-under-thin-rank.md) | 2 | After one cut link, a job closed under a healthy thin rank |
+| [5417](5417-thin-rank-of-communicator-loses-job.md) | 2 | Thin ranks with no directory got `Closed` from a running job |
+| [5418](5418-abandoned-resume-all-blocks-other-parts.md) | 2 | One abandoned `resume_all` with a wrong number of parts blocked all later ones |
+| [5419](5419-replaced-process-discards-successors-steps.md) | 1 | A process that was replaced during `resume_alone(at_most)` discarded its successor's steps |
+| [5420](5420-barrier-leaves-out-moved-thin-rank.md) | 3 | One pause on another node made a barrier leave out a healthy thin rank |
+| [5421](5421-crash-of-moved-thin-rank-never-counts.md) | 2 | The crash of a thin rank whose storer was on another host never counted |
+| [5500](5500-reopened-zarr-group-overwrites-rows.md) | 1 | Appends through a reopened, consolidated Zarr group overwrote each other |
+| [5501](5501-deleted-zarr-array-returns.md) | 1 | An append brought back a deleted Zarr array, with fill values for its rows |
+| [5502](5502-refused-zarr-resize-erases-rows.md) | 1 | A Zarr resize that got `Conflict` had erased rows |
+| [5503](5503-racing-consolidation-drops-group.md) | 1 | Racing consolidations left out a group that had been rewritten |
+| [5504](5504-racing-xarray-appends-cross-rows.md) | 1 | Two appends by xarray both succeeded, with values under each other's time |
+| [5505](5505-dask-serves-old-zarr-values.md) | 1 | Dask gave the old values of a dataset that had been rewritten and opened anew |
+| [5506](5506-outdated-zarr-array-undoes-encoding.md) | 1 | An outdated Zarr array undid a new fill value or encoding, or wrote chunks in the old one |
+| [5507](5507-membership-test-hides-zarr-change.md) | 1 | After `name in group`, an append overwrote another program's row |
+| [5508](5508-refused-zarr-attributes-are-stored.md) | 1 | In Zarr's format 2, attributes that got `Conflict` were stored |
+| [5509](5509-dask-imported-late-overwrites.md) | 1 | If Dask was imported after the last call of a Zarr store, a failed write went on |
+| [5510](5510-lost-group-attributes-read-as-none.md) | 1 | After a reset, a Zarr group of format 2 opened without its lost attributes |
+| [5511](5511-attribute-hides-lost-variables.md) | 1 | After a reset, setting an attribute of a Zarr group hid its lost members |
+| [5512](5512-refused-zarr-deletion-erases-chunks.md) | 1 | A refused `del group[name]` left an array of fill values |
+| [5513](5513-threads-of-one-zarr-array-lose-attributes.md) | 1 | Threads that set attributes of one Zarr array lost some |
+| [5514](5514-overtaken-append-leaves-empty-row.md) | 1 | An append by xarray that a later one overtook left a row of fill values |
+| [5550](5550-async-save-outlives-resume.md) | 1 | An `async_save` went on after a resume, and mixed two lives in one step |
+| [5551](5551-async-save-reads-step-late.md) | 1 | An `async_save` whose step was a tensor stored its state under a later step |
+| [5552](5552-torch-save-cannot-be-loaded.md) | 1 | PyTorch saves succeeded, could not be loaded, and pushed out the good steps |
+| [5553](5553-planner-with-one-buffer.md) | 1 | A planner with one buffer saved and loaded the wrong tensors |
+| [5554](5554-renumbered-trainers-resume-from-nothing.md) | 1 | Trainers with new ranks resumed from nothing |
+| [5555](5555-step-of-another-type.md) | 1 | A step whose tensor had another type than PyTorch's metadata could not be loaded |
+| [5556](5556-load-refuses-wrapped-tensors.md) | 3 | A step could not be loaded into a tensor subclass that wraps its values |
+| [5557](5557-torch-save-across-reset.md) | 1 | A PyTorch save succeeded though a reset had taken its step |
+| [5558](5558-cut-off-node-closes-rendezvous.md) | 2 | A node that had been cut off closed torchrun's rendezvous for all |
+| [5559](5559-late-server-ends-agents.md) | 2 | One late server ended all of torchrun's agents |
+| [5560](5560-node-lost-in-rendezvous.md) | 2 | A node that died while a round formed ended the whole training |
+| [5561](5561-async-save-stages-wrongly.md) | 1 | `async_save` dropped a conjugate's sign, and refused a `ShardedTensor` |
+| [5562](5562-failed-save-leaves-later-saves-full.md) | 2 | After one PyTorch save had failed, all later ones ended `Full` |
+| [5600](5600-chaos-needs-lax-arp.md) | 2 | `holdfast chaos` never started on a host with `arp_ignore=1` |
+| [5701](5701-hiccups-of-primary-restart-coded-puts.md) | 2 | A coded put of 4 s never ends while its primary freezes for 0.2 s every 2 s |
+| [5706](5706-domain-loss-stops-safe-job-beside-silent-seat.md) | 2 | The loss of one domain stops a `SAFE` job, if a silent node still has its seat |

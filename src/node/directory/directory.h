@@ -15,7 +15,7 @@ namespace holdfast::core {
 
 // Raise it once in each release that changes a message. The handshake does not have it, so that one
 // release can still find out whether a job of another runs.
-inline constexpr uint32_t kWireVersion = 1;
+inline constexpr uint32_t kWireVersion = 2;
 
 // Where rank 0 waits for the ranks of a new job. Removed once the job runs.
 struct Meeting {
