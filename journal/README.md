@@ -61,7 +61,9 @@ The last column names the entries that supersede a part of one. Read those first
 | [standing-still](standing-still.md) | A rank without memory keeps its copies, and its callers get errors | |
 | [snapshots](snapshots.md) | Files and restoring | [one-instant](one-instant.md): saving |
 | [one-instant](one-instant.md) | A snapshot as one instant | |
-| [shared-snapshots](shared-snapshots.md) | Snapshots that write what changed, their index, and a prefix's snapshot | |
+| [shared-snapshots](shared-snapshots.md) | Snapshots that write what changed, their index, and a prefix's snapshot | [saves-trust-no-name](saves-trust-no-name.md): which snapshot is shared |
+| [saves-trust-no-name](saves-trust-no-name.md) | A save links and removes only what it has checked to be its own | |
+| [lanes-for-saves](lanes-for-saves.md) | The job's own save waits for no other | |
 | [cut-through-failovers](cut-through-failovers.md) | Taking a snapshot's cut while primaries change | |
 | [symbols](symbols.md) | Names that a program could replace | |
 | [identity-by-likeness](identity-by-likeness.md) | Knowing a repeat without trusting a hash | |
@@ -78,7 +80,8 @@ The last column names the entries that supersede a part of one. Read those first
 | [bad-paths](bad-paths.md) | Cut links, half-broken nodes, and return on proof | [slow-nodes](slow-nodes.md): rates |
 | [slow-nodes](slow-nodes.md) | Telling a slow node from a busy one | [starved-machines](starved-machines.md): processors |
 | [starved-machines](starved-machines.md) | Telling a machine that other programs starve from one that the job fills | |
-| [thin-stripes](thin-stripes.md) | Why the whole job lost six blocks, and how long a put waits for slow keepers | |
+| [thin-stripes](thin-stripes.md) | Why the whole job lost six blocks, and how long a put waits for slow keepers | [block-levels](block-levels.md): the rule |
+| [block-levels](block-levels.md) | One judge of a block, and puts that commit only with their margin | |
 | [stolen-time](stolen-time.md) | A virtual machine that its host starves: callers code, and suspending it failed | |
 | [lossy-nodes](lossy-nodes.md) | Finding nodes that lose packets, on crowded cores too | |
 | [flat-overload](flat-overload.md) | Overload on links of few packets, and the last figures for bursts, slow nodes and overload | |
@@ -109,6 +112,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [spare-cores](spare-cores.md) | The library's threads on cores of their own | |
 | [guests-hold-no-view](guests-hold-no-view.md) | What a guest knows of the job | |
 | [thin-ranks](thin-ranks.md) | Ranks that store nothing | |
+| [thin-ranks-as-full-ranks](thin-ranks-as-full-ranks.md) | A thin rank gets a rank's limits and waits | |
 | [packets](packets.md) | Fewer packets and less work for each call | [chain](chain.md): chained rounds. [small-calls](small-calls.md): one leader, `erase_prefix` and the step |
 | [small-calls](small-calls.md) | What limits small calls on one machine | |
 | [cold-turns](cold-turns.md) | Why a small call is dear on a shared core, and what a profile gains | |
@@ -154,10 +158,14 @@ The last column names the entries that supersede a part of one. Read those first
 | [sigterm-gate](sigterm-gate.md) | Why the library's handler of SIGTERM stands in front of the program's, and why the tracer stays | |
 | [watched-members](watched-members.md) | What counts as a hung member, and several programs in one launch | |
 | [launch-without-slurm](launch-without-slurm.md) | One supervisor for all schedulers, and what real PBS and Flux do | |
+| [members-own-exit-codes](members-own-exit-codes.md) | Only a member's own processes say how it ended | |
+| [one-judge-of-a-node](one-judge-of-a-node.md) | When a failure counts against a member, and how each wait ends | |
+| [remote-processes-inherit](remote-processes-inherit.md) | What a process on another host gets from the script | |
 | [limits-of-membership](limits-of-membership.md) | Which limits of membership, placement and start-up can be lifted | |
 | [waiting-ranks](waiting-ranks.md) | How often ranks look for rank 0 | |
 | [one-verdict-for-every-end](one-verdict-for-every-end.md) | One verdict for every end of a store | |
 | [series-fence](series-fence.md) | Fencing a series of snapshots | |
+| [snapshot-numbers](snapshot-numbers.md) | Snapshot numbers only rise | |
 | [who-chooses-the-outset](who-chooses-the-outset.md) | No node's view of the files decides alone what a job restores | |
 | [strangers](strangers.md) | Other users of a machine: each socket and file | |
 
@@ -178,8 +186,10 @@ The last column names the entries that supersede a part of one. Read those first
 | [checkpoint-saves](checkpoint-saves.md) | Which save a put belongs to, and what it says when its life ends | |
 | [checkpoint-going-back](checkpoint-going-back.md) | How a model goes back past a bad checkpoint | |
 | [zarr](zarr.md) | The store for Zarr, xarray and Dask, and the assimilation example | |
-| [zarr-versions](zarr-versions.md) | A Zarr write replaces only the chunks and metadata that it began with | |
+| [zarr-versions](zarr-versions.md) | A Zarr write replaces only the chunks and metadata that it began with | [zarr-objects](zarr-objects.md): metadata |
+| [zarr-objects](zarr-objects.md) | A Zarr change is judged by its own object's metadata, and xarray's appends | |
 | [pytorch](pytorch.md) | PyTorch's checkpoints and rendezvous | |
+| [pytorch-saves](pytorch-saves.md) | A PyTorch save is fixed when its writer is made | |
 | [slices](slices.md) | `stat`, byte ranges, and slices that are cut where the bytes are | |
 | [ordinary-sizes](ordinary-sizes.md) | Reading many fields, and Zarr chunks of over 64 MiB | |
 | [confined-handles](confined-handles.md) | Handles with a prefix, or that only read | |
@@ -198,9 +208,11 @@ The last column names the entries that supersede a part of one. Read those first
 | [slow-saves](slow-saves.md) | A save that advances is kept, and `status` knows how saves fare | |
 | [deferred-sigterm](deferred-sigterm.md) | Ranks outlive Slurm's SIGTERM until the job is saved | |
 | [sealed-emergency-save](sealed-emergency-save.md) | Why the emergency save seals the store first, and how ranks are kept until it ends | |
+| [save-at-every-end](save-at-every-end.md) | Who seals and saves when a job is ended | |
 | [stand-ins-for-leavers](stand-ins-for-leavers.md) | Resuming beside a rank that has left | |
 | [layout](layout.md) | The folders | |
-| [ci](ci.md) | Fitting CI on two cores | [installing](installing.md): stages side by side |
+| [ci](ci.md) | Fitting CI on two cores | [installing](installing.md): stages side by side; [ci-on-eight-cores](ci-on-eight-cores.md): what runs where |
+| [ci-on-eight-cores](ci-on-eight-cores.md) | Two tiers, and which tests go where | |
 | [folders](folders.md) | Folders that show the layers, and the old paths | |
 | [quick-build](quick-build.md) | Compiling in large units | |
 | [test-pool](test-pool.md) | Pools of tests, with cores reserved by use | [quick-tiers](quick-tiers.md): the order of the stages |
