@@ -86,3 +86,18 @@ The others look for faults elsewhere, and the output of each shows that it still
 without which a new job there is refused. What is left of `snapshot_owners` serves wrappers, which the manual promises.
 
 Left as it is: a cron job starts afresh if the run after an interrupted one never reaches `launch`. Slurm does not say whether that run was interrupted too, or had nothing to do.
+
+## Only a period is consent
+
+The sections above let `--requeue`, `--respawn` and `HOLDFAST_RESTARTS` count. They no longer do: each asks for a restart, and nobody who types one has agreed to lose writes.
+That became affordable once [every end saves](save-at-every-end.md), as a requeue now has every write unless the store has died.
+
+| Consent is | Verdict |
+|---|---|
+| A new variable that means only this | The plainest. But every unattended job would need it, and a periodic snapshot has no other use than to be gone back to |
+| **`HOLDFAST_SNAPSHOT_EVERY` alone** | Chosen. The rank that chooses the snapshot has it, so the variable and the mark by which `launch` forbade going back are deleted |
+
+The rule now also holds without `launch` ([bug 5120](bugs/5120-chain-goes-back-unasked.md)). There a claim counts only if its store has opened, or each failed start would block its series. Naming a snapshot's own path is always allowed.
+A job that goes back says so on standard error, whatever `HOLDFAST_LOG` says.
+
+**Cost.** About 40 cases had relied on the old forms of consent, which shows how many scripts may. Each now fails with the snapshot's name and the setting, and loses nothing.

@@ -24,7 +24,7 @@ A requeued job also says since when acknowledged writes may be missing, unless i
 | No consent, and an older snapshot | The program does not start. `launch` names the snapshot and exits with 1 | `save_cut_short_goes_back_unasked` |
 | No consent, and no snapshot | The same, and it says that there is none | `save_cut_short_starts_empty_unasked` |
 | `HOLDFAST_SNAPSHOT_EVERY` | It resumes, and logs a time that is no later than the lost write | `slow_write_is_cut_short_by_killwait` |
-| `--requeue` | The same | `save_cut_short_is_hidden_with_requeue_option` |
+| `--requeue` | It is refused, since [bug 5119](5119-restart-options-counted-as-consent.md) | `save_cut_short_is_hidden_with_requeue_option` |
 
 The first two fail on 3d83c52e, and pass now. In each control the save fits, and the job must go on with every write. So no success is reported falsely, and no older data is read silently.
 

@@ -12,4 +12,4 @@ A token that is first set after a requeue is followed by `(run N)`, so a job tha
 **Cost.** A job that deletes its folders after a finished stage, and is then requeued, needs consent too.
 
 **Not covered.** A script may delete its own `HOLDFAST_SNAPSHOT_DIR` as well, or have `HOLDFAST_SUBMISSION`, with which `launch` leaves Slurm's comment alone. It has then deleted every snapshot and every file of the earlier run,
-and `launch` cannot tell it from a job that was requeued before its first launch. It logs that it starts from the beginning.
+and `launch` cannot tell it from a job that was requeued before its first launch. Such a job is refused since [bug 5122](5122-missing-list-permits-empty-start.md).

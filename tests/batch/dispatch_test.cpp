@@ -101,6 +101,24 @@ TEST_F(Dispatch, AFailureOnALostNodeCountsIfASpareWasLeftUnused) {
   EXPECT_EQ(roster.exit_code, 1);
 }
 
+TEST_F(Dispatch, ALostRankWithNoSpareRequeuesOrFailsAJobThatNeedsIt) {
+  start();
+  roster.spares.clear();
+  evidence.nodes["b"] = NodeHealth::kGone;
+  decide();
+  EXPECT_FALSE(roster.needs_nodes);
+  evidence.may_requeue = true;
+  decide();
+  EXPECT_TRUE(roster.needs_nodes);
+  exit_ranks({0, 1, 4, 5, 6, 7});
+  evidence.store = {.has_finished = true};
+  decide();
+  EXPECT_EQ(roster.exit_code, 0);
+  evidence.needs_every_rank = true;
+  decide();
+  EXPECT_EQ(roster.exit_code, 1);
+}
+
 TEST_F(Dispatch, EveryMemberGoesBackWithAStoreThatHasResumedFromASnapshot) {
   start(2);
   evidence.store.launch = 7;

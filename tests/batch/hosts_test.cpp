@@ -70,6 +70,26 @@ TEST(PbsOutput, GivesTheLimitAndNothingFromAUsersVariables) {
   EXPECT_FALSE(job.outlives_nodes);
 }
 
+TEST(PbsOutput, MovesTheEndByTheTimeOfASuspension) {
+  using namespace std::chrono_literals;
+  HostOrders orders{.limit_query = {"qstat"}};
+  renew_time_limit(
+      "    stime = Mon Jan  5 10:00:00 2015\n    Resource_List.walltime = 06:00:00\n"
+      "    resources_used.walltime = 01:00:00\n",
+      orders);
+  EXPECT_EQ(orders.time_limit, 6h);
+  EXPECT_GT(orders.ends_at, time_since_1970() + 4h + 55min);
+  EXPECT_LT(orders.ends_at, time_since_1970() + 5h);
+}
+
+TEST(HostOptions, RefuseAResubmissionToTheJobsOwnFluxInstance) {
+  HostOptions options{.via = "flux", .hosts = "a", .time_limit = std::chrono::hours(1)};
+  options.resubmit = "flux batch job.sh";
+  EXPECT_THROW(read_host_options(options, {}), std::invalid_argument);
+  options.resubmit = "flux --parent batch job.sh";
+  EXPECT_EQ(read_host_options(options, {}).resubmit.size(), 4);
+}
+
 TEST(NamedJob, IsTheSameInEachOfFluxsJobs) {
   const Variables variables{{"HOLDFAST_LAUNCH_RUN", "3:ocean"}, {"FLUX_JOB_ID", "f1"}};
   const core::BatchJob job = core::system_job_of(

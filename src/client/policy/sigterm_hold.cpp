@@ -7,8 +7,10 @@
 #include <thread>
 #include <utility>
 
+#include "base/checksum.h"
 #include "client/config/launch_variables.h"
 #include "client/policy/sigterm_gate.h"
+#include "node/runtime/presence.h"
 #include "node/runtime/secret_switch.h"
 
 namespace holdfast::core {
@@ -56,6 +58,11 @@ void delay_signal(const HoldingTask& task, pid_t sender, bool is_fatal) {
     return sender != task.id && !task.holds() && task.holds_begun() == past_holds &&
            std::chrono::steady_clock::now() < begins_by;
   });
+  std::optional<Presence> doomed;
+  try {
+    if (is_fatal) doomed.emplace(name_of_doomed_rank(task.key));
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the signal must still wait.
+  }
   wait_while([&] { return task.holds() && (is_fatal || !task.guards()); });
   past_holds = task.holds_begun();
 }
@@ -94,6 +101,10 @@ void defer_sigterm_under_launch() noexcept {
 
 void await_end_of_hold(pid_t sender) {
   if (const auto task = task_of_launch()) delay_signal(*task, sender, /*is_fatal=*/true);
+}
+
+std::string name_of_doomed_rank(const std::string& hold_key) {
+  return "holdfast-doomed/" + std::to_string(static_cast<uint32_t>(hash_of(hold_key)));
 }
 
 void outlast_hold() noexcept { outlast(/*needs_end=*/true); }

@@ -2,7 +2,9 @@
 
 #include <sys/types.h>
 
-// When Slurm ends a job with its batch node, `holdfast launch` saves the store, for which the ranks
+#include <string>
+
+// When a job is ended, `holdfast launch` saves the store, for which the ranks
 // must outlive SIGTERM. Their task shows by two SecretSwitches that it holds that signal, and that
 // it guards them, so that they cannot end themselves.
 //
@@ -16,6 +18,9 @@ void defer_sigterm_under_launch() noexcept;
 // For a process that has taken SIGTERM from `sender`. Returns at once unless it runs under
 // `launch`.
 void await_end_of_hold(pid_t sender);
+
+// The Presence by which a rank tells the task with that key that it will end when the hold does.
+std::string name_of_doomed_rank(const std::string& hold_key);
 
 // Both return at once in any process but a rank of `launch`. The first is for a rank that is about
 // to end, and the second for one whose program is about to hear of a failure.

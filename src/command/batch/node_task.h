@@ -78,6 +78,7 @@ class NodeTask {
   std::optional<JobStatus> ask_slurm_in_hold();
   void look_for_end();
   [[nodiscard]] bool are_most_hosts_ending() const;
+  void save_if_most_ranks_end();
   bool follow_final_save();
   void confirm_hold();
   [[nodiscard]] bool may_script_yet_save() const;
@@ -138,6 +139,7 @@ class NodeTask {
   bool is_terminated_ =
       false;                  // The job is ending, or without a controller perhaps only this node.
   bool is_save_due_ = false;  // See final_save.h.
+  bool is_doomed_ = false;    // It has raised its Noticeboard::ending_flag.
   std::string last_error_;
 };
 

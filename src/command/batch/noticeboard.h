@@ -63,7 +63,8 @@ class Noticeboard {
   static constexpr const char* kCancelled = "cancelled";
   static constexpr const char* kHandedOn = "handed-on";     // The job is to run again.
   static constexpr const char* kSuperseded = "superseded";  // It does, so there is no time to end.
-  // An agent raises it before it signals the members' processes on its host.
+  // An agent raises it before it signals the members' processes on its host. Under Slurm, a lead
+  // does once its rank is to die of a SIGTERM.
   static std::string ending_flag(const std::string& host) { return "endings/host-" + host; }
   // The rank's task keeps it alive until kSaveEnded.
   static std::string held_flag(uint32_t rank) { return "endings/rank-" + std::to_string(rank); }

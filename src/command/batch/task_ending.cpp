@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "client/policy/sigterm_hold.h"
 #include "command/batch/node_task.h"
 #include "command/batch/slurm.h"
 #include "command/batch/stage_list.h"
@@ -118,6 +119,20 @@ bool NodeTask::are_most_hosts_ending() const {
   return ending == most;
 }
 
+// A SIGTERM that ends no job by itself still ends its store, if most ranks die of it.
+void NodeTask::save_if_most_ranks_end() {
+  const bool has_controller = scheduler_->has_controller();
+  if (has_controller) {  // Otherwise each host that gets one ends, and its agent has said so.
+    if (!is_lead() || !is_held(core::name_of_doomed_rank(signals_.hold_key()))) return;
+    if (!std::exchange(is_doomed_, true))
+      std::ignore = board_.raise(Noticeboard::ending_flag(node_));
+  }
+  if (are_most_hosts_ending() &&
+      board_.raise(has_controller ? Noticeboard::kSaving : Noticeboard::kCancelled)) {
+    board_.announce("most ranks are ending on SIGTERM, so the job is saved and ended");
+  }
+}
+
 // Returns whether the hold must go on. A node that is lost may be cut off from the store.
 bool NodeTask::follow_final_save() {
   if (!scheduler_->has_controller()) confirm_hold();
@@ -153,10 +168,7 @@ void NodeTask::look_for_end() {
   const bool is_asking = is_holding && now < signals_.hold_began() + kLongestHoldForAnswer &&
                          board_.is_raised(Noticeboard::kAskingSlurm);
   const bool has_controller = scheduler_->has_controller();
-  if (!is_save_due_ && !has_controller && is_holding && are_most_hosts_ending() &&
-      board_.raise(Noticeboard::kCancelled)) {
-    board_.announce("most hosts have had SIGTERM, so the job is saved and ended");
-  }
+  if (!is_save_due_ && is_holding) save_if_most_ranks_end();
   is_save_due_ = is_save_due_ || board_.is_raised(Noticeboard::kSaveEnded) ||
                  board_.is_raised(has_controller ? Noticeboard::kSaving : Noticeboard::kCancelled);
   // Until it has taken the signal, the ranks may not be guarded yet.

@@ -1,7 +1,6 @@
 """Ranks with no handler die of a SIGTERM that Slurm sends as a warning, and nothing is saved."""
 
 # Needs: slurm.
-# Expected to fail: bug 5116.
 
 from ended_job import end_by
 
