@@ -7,7 +7,7 @@ Six functions judged whether a block was safe, from four sets of rows. So `statu
 
 ## The rule
 
-`level_of` gives critical, unsafe, thin or full, from a block's confirmed rows. The full margin is the least for which a random 5% take more than that from any crew under 1 time in 4,000. It is 8 at 2,000 nodes. Up to 40 nodes promise 1 implies it, so puts there are as they were.
+`level_of` gives critical, unsafe, thin or full, from a block's confirmed rows. The full margin is the least for which a random 5% take more than that from any crew under 1 time in 4,000. It is 8 at 2,000 nodes. From 600 to 750 nodes, four copies use up most of the manual's 1 in 1,000, and blocks get only what is left. Without that, `plan` gave 1 in 970 for 700 nodes whose blocks each lacked a keeper. Up to 40 nodes promise 1 implies it, so puts there are as they were.
 
 | Who asks | Needs |
 |---|---|
@@ -27,7 +27,7 @@ Six functions judged whether a block was safe, from four sets of rows. So `statu
 
 ## What it costs
 
-Codes at launch are the same in all 19 shapes that I compared. After a domain's loss some have more parity, so `holdfast plan` asks for more memory in five of them. These are for 100 GB:
+Codes at launch are the same in all 19 shapes that I compared. From 600 to 750 nodes some have one more parity row, such as 8+8 for 9+7. After a domain's loss some have more parity, so `holdfast plan` asks for more memory in five of them. These are for 100 GB:
 
 | Nodes, and nodes in a domain | Before | After |
 |---|---|---|
@@ -45,7 +45,7 @@ A put beside two silent or slow keepers is coded twice, and takes at least 0.4 s
 [Bug 4542](bugs/4542-delay-keeps-blocks-unsafe.md) needs a rank to tell a delay from a queue of repair's making.
 
 My first form kept the least `queue()` since repair became due. It failed in the simulator: that figure is a peak, which fades to zero between a quiet rank's round trips. The mean base fell from 65 ms to 6 ms within 4 s, and then every round trip looked like a queue.
-The second takes the least of real round trips over 2 to 4 s, from a round's later answers, as those have crossed domains. Twice that is no queue, up to 0.4 s. Ranks then saw none after the first second.
+The second takes the least of real round trips over 2 to 4 s, from a round's later answers, as those have crossed domains. Twice that is no queue, up to 0.4 s. Ranks then saw next to none. I had expected that to mend the test, but the transfers' windows have the same fault, and the bug stays open for them.
 
 Copies and optional rewrites still give way to any delay.
 
