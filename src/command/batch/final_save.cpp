@@ -35,11 +35,16 @@ constexpr core::Duration kLookAtHolds = 50ms;
 
 std::string flag_of_turn(uint32_t turn) { return fmt::format("saver.{}", turn); }
 
-// One try. It waits, so it has a thread and a record of the launch's stores to itself.
+// One try. It waits, so it has a thread to itself.
 class SaversTurn {
  public:
-  SaversTurn(const Noticeboard& board, const Orders& orders, Roster roster, std::stop_token stop)
-      : board_(board), orders_(orders), roster_(std::move(roster)), stop_(std::move(stop)) {}
+  SaversTurn(const Noticeboard& board, const Orders& orders, const OwnStores& own, Roster roster,
+             std::stop_token stop)
+      : board_(board),
+        orders_(orders),
+        own_(own),
+        roster_(std::move(roster)),
+        stop_(std::move(stop)) {}
 
   void take(uint32_t turn, FinalSave::Handlers handlers) {
     if (!board_.is_raised(Noticeboard::kSaving)) std::ignore = board_.raise(Noticeboard::kSaving);
@@ -205,9 +210,9 @@ class SaversTurn {
 
   const Noticeboard& board_;
   const Orders& orders_;
+  const OwnStores& own_;
   const Roster roster_;
   const std::stop_token stop_;
-  const OwnStores own_{board_.job_directory(), orders_.earlier_launch, orders_.turn};
 };
 
 }  // namespace
@@ -247,8 +252,8 @@ bool FinalSave::follow(const Roster* roster, Handlers handlers) {
     const uint32_t turn = next_turn_++;
     // In a directory with no room, it is better that several save than none.
     if (board_.raise(flag_of_turn(turn)) || !board_.is_raised(flag_of_turn(turn))) {
-      saver_ = std::jthread([this, turn, handlers, own = *roster](const std::stop_token& stop) {
-        SaversTurn(board_, orders_, own, stop).take(turn, handlers);
+      saver_ = std::jthread([this, turn, handlers, slots = *roster](const std::stop_token& stop) {
+        SaversTurn(board_, orders_, own_, slots, stop).take(turn, handlers);
       });
     }
     watch_.start_over();

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "command/batch/noticeboard.h"
+#include "command/launcher/own_stores.h"
 
 // Whenever a launch is ended, for whatever reason, its store is sealed and saved first.
 //
@@ -45,8 +46,9 @@ class FinalSave {
   // When this task's ranks got SIGTERM, if their handlers may run.
   using Handlers = std::optional<std::chrono::steady_clock::time_point>;
 
-  FinalSave(const Noticeboard& board, const Orders& orders)
-      : board_(board), orders_(orders), watch_(board) {}
+  // All three must outlast this.
+  FinalSave(const Noticeboard& board, const Orders& orders, const OwnStores& own)
+      : board_(board), orders_(orders), own_(own), watch_(board) {}
 
   // Call it often while the save is due. Returns false once no saver can be expected any more.
   // `roster` is null for a task that may not save.
@@ -55,6 +57,7 @@ class FinalSave {
  private:
   const Noticeboard& board_;
   const Orders& orders_;
+  const OwnStores& own_;
   SaveWatch watch_;
   uint32_t next_turn_ = 0;
   std::jthread saver_;

@@ -113,7 +113,7 @@ class NodeTask {
   std::set<uint32_t> confirmed_;  // The ranks whose Noticeboard::held_flag it has raised.
   std::optional<Roster> roster_;
   std::optional<Supervisor> supervisor_;
-  FinalSave final_save_{board_, orders_};
+  FinalSave final_save_{board_, orders_, own_};
   std::optional<Errand> requeue_;  // Of a job that has lost its script.
   std::list<Child> children_;
   std::list<Child> ended_;  // Ranks, which run again if the store goes back to a snapshot.

@@ -29,7 +29,7 @@ def scenario(place):
         "recover", "--dead-ranks", "2,3,4,5", "--accept-old-values", "--reset-lost"
     )
     print(code, said)
-    serving, ranges = map(int, re.search(r"serving (\d+) of (\d+)", said).groups())
+    serving, ranges = map(int, re.search(r"serving +(\d+) of (\d+)", said).groups())
     return code == 0 and serving < ranges and "has closed" not in said and "it reports success"
 
 
