@@ -4,7 +4,7 @@ Rank: 1. Status: fixed. Tests: `cases.launching.warning_ends_ranks_unsaved`.
 
 **Found by** a model fixing [bug 5100](5100-slurm-ends-job-unsaved.md).
 
-**How it showed.** `scancel --signal=TERM`, or `--signal=TERM@120`, ended every rank after the hold.
+**How it showed.** `scancel --signal=TERM`, or `--signal=TERM@120`, ended every rank after the hold. The snapshot lacked 346 acknowledged writes in one run.
 
 **Cause.** Slurm said that the job runs, so no save was due.
 

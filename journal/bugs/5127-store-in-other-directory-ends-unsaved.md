@@ -8,4 +8,4 @@ Rank: 1. Status: fixed. Tests: `cases.hosts.cancel_misses_store_in_other_directo
 
 **Cause.** The save looked only in the launch's own.
 
-**Fix.** It saves each open store of all the ranks that they have reported. Of those with no series of their own, only the first is saved.
+**Fix.** It saves each open store of all the ranks that they have reported. Of those with no series of their own, only the first is saved. A first form read only the reports in the directory, and the case failed: such a store tells only its task.

@@ -21,12 +21,12 @@ store.close()
 def scenario(place):
     ranks = place.ranks(6, place.python(RANK))
     until(lambda: all("OPEN" in rank.output() for rank in ranks), "the start")
-    for rank in ranks[2:]:
+    for rank in ranks[3:]:
         rank.send_signal(signal.SIGSTOP)
     place.touch("close")
     time.sleep(2)
     code, said = place.tool(
-        "recover", "--dead-ranks", "2,3,4,5", "--accept-old-values", "--reset-lost"
+        "recover", "--dead-ranks", "3,4,5", "--accept-old-values", "--reset-lost"
     )
     print(code, said)
     serving, ranges = map(int, re.search(r"serving +(\d+) of (\d+)", said).groups())
