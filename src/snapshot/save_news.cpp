@@ -1,5 +1,7 @@
 #include "snapshot/save_news.h"
 
+#include <algorithm>
+
 #include "wire/codec.h"
 
 namespace holdfast::core {
@@ -35,6 +37,13 @@ uint64_t exchange_highest_number(Endpoint& endpoint, size_t ranges, uint64_t num
     number = std::max(number, decode_value<uint64_t>(outcome.value).value_or(0));
   }
   return number;
+}
+
+bool is_newest_view(Endpoint& endpoint, size_t ranges, Epoch epoch) {
+  return std::ranges::all_of(tell_primaries(endpoint, ranges, {.kind = SaveNews::Kind::kNumbered}),
+                             [&](const Outcome& outcome) {
+                               return outcome.status == Status::kOk && outcome.epoch <= epoch;
+                             });
 }
 
 // A directory is absolute, and news begins with its small `kind`.

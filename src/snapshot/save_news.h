@@ -25,6 +25,8 @@ struct SaveNews {
 void spread_save_news(Endpoint& endpoint, size_t ranges, SaveNews news) noexcept;
 // Tells them of a snapshot's number, and returns the highest that any who answers has heard of.
 uint64_t exchange_highest_number(Endpoint& endpoint, size_t ranges, uint64_t number);
+// Whether all of them answer, and none knows a later view.
+bool is_newest_view(Endpoint& endpoint, size_t ranges, Epoch epoch);
 
 // What one rank has heard. Thread-safe.
 class SaveNewsLog {

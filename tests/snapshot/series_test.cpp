@@ -250,6 +250,21 @@ TEST_F(Series, WhatADeadSaverLeftGoesBeforeTheNextSaveNeedsTheRoom) {
   EXPECT_THAT(while_saving, ElementsAre(-3, -4));
 }
 
+TEST_F(Series, ASaverWithAnOldViewSparesTheSaveThatItFinds) {
+  FakeJob& job = launch();
+  const std::filesystem::path successors = path / "snapshot-000001.partial-rank";
+  create_directories(successors);
+  write_origin(successors, {job.plan.lineage, 1, true});
+  job.amend = [](const Call&, Outcome& outcome) { outcome.epoch = Epoch{1}; };
+  bool was_spared = false;
+  job.intercept = [&](const Call& call) -> std::optional<Outcome> {
+    if (call.op == Op::kCut) was_spared = exists(successors);
+    return std::nullopt;
+  };
+  save(job);
+  EXPECT_TRUE(was_spared);
+}
+
 TEST_F(Series, ASaverWhoseNumberIsTakenDrawsAnother) {
   FakeJob& job = launch();
   job.intercept = [&](const Call& call) -> std::optional<Outcome> {
