@@ -180,6 +180,16 @@ Time Scatter::report_stall() const {
   return due;
 }
 
+// To code a thin block again for the keepers that have answered would take about as long as they
+// have taken, so it waits that long for the others. Returns when that ends.
+Time Scatter::await_margin(bool expects_rows, Duration patience) {
+  const Time until = safe_since_ + std::max(safe_since_ - coded_at_, patience);
+  if (expects_rows && parts_.context.now < until) return until;
+  parts_.context.count("scatter_ended_thin");
+  end(ScatterResult::kThin);
+  return kNever;
+}
+
 // Returns when to judge again, if nothing is heard.
 Time Scatter::judge() {
   const Context& context = parts_.context;
@@ -210,12 +220,8 @@ Time Scatter::judge() {
   }
   safe_since_ = std::min(safe_since_, context.now);
   if (level == Level::kThin) {
-    // To code the block again for the others would take about as long as they have taken.
-    const Time until = safe_since_ + std::max(safe_since_ - coded_at_, patience + slack);
-    if (kept_or_expected() != head.sure && context.now < until) return std::min(next, until);
-    context.count("scatter_ended_thin");
-    end(ScatterResult::kThin);
-    return kNever;
+    const Time until = await_margin(kept_or_expected() != head.sure, patience + slack);
+    return std::min(next, until);
   }
   // A store that left out its fullest keeper would grow past what its snapshot can be restored to.
   const bool lacks_one =

@@ -71,6 +71,7 @@ class Scatter {
   void on_full(uint32_t row);
   Time send(uint32_t number);
   Time report_stall() const;
+  Time await_margin(bool expects_rows, Duration patience);
   Time judge();
   void end(ScatterResult result);
 

@@ -102,6 +102,11 @@ def pick_victims(dice, candidates, holder_sets, count):
             return sorted(victims)
 
 
+def await_return(observer, ranks):
+    """Slow keepers may be suspended too, and stay so while their links are slow."""
+    until(lambda: not set(ranks) & set(observer("store.down_ranks()")), "the return", 120)
+
+
 def scenario(job):
     parser = argparse.ArgumentParser()
     parser.add_argument("--nodes", type=int, default=48)
@@ -148,7 +153,7 @@ def scenario(job):
 
         if moment == "return":
             wake()
-            until(lambda: job.status()["ranks"]["up"] == nodes, "the paused ranks' return")
+            await_return(others[0], silent)
         for end_it in signal.SIGSTOP, signal.SIGKILL:  # So they die at one instant.
             for rank in victims:
                 ranks[rank].process.send_signal(end_it)
