@@ -140,6 +140,20 @@ class Dispatcher {
     roster_.reserves.erase(node);
   }
 
+  // Null if a spare can take the slot.
+  [[nodiscard]] const char* obstacle_to_move(const Slot& slot) const {
+    if (!evidence_.store.is_running && !all_others_wait()) return "no store is running";
+    if (is_stuck(slot)) return "it cannot be drained";
+    if (!roster_.members.empty() && (!evidence_.can_start_steps || evidence_.may_lose_steps))
+      return "no step can start without the batch node";
+    return nullptr;
+  }
+
+  [[nodiscard]] bool must_requeue_for_ranks() const {
+    return roster_.members.empty() && evidence_.may_requeue && evidence_.store.is_running &&
+           !has_spare_to_come();
+  }
+
   void review_slot(size_t index) {
     Slot& slot = roster_.slots[index];
     const bool was_lost = std::exchange(slot.is_lost, has_lost_node(slot));
@@ -158,20 +172,10 @@ class Dispatcher {
     const auto spare = std::ranges::find_if(roster_.spares, [&](const std::string& node) {
       return health_of(node) == NodeHealth::kAnswering;
     });
-    const char* obstacle = nullptr;
-    if (spare == roster_.spares.end()) {
-      obstacle = "no spare is ready";
-    } else if (!evidence_.store.is_running && !all_others_wait()) {
-      obstacle = "no store is running";
-    } else if (is_stuck(slot)) {
-      obstacle = "it cannot be drained";
-    } else if (!roster_.members.empty() &&
-               (!evidence_.can_start_steps || evidence_.may_lose_steps)) {
-      obstacle = "no step can start without the batch node";
-    }
+    const char* obstacle =
+        spare == roster_.spares.end() ? "no spare is ready" : obstacle_to_move(slot);
     if (obstacle != nullptr) {
-      roster_.needs_nodes |= roster_.members.empty() && evidence_.may_requeue &&
-                             evidence_.store.is_running && !has_spare_to_come();
+      roster_.needs_nodes |= must_requeue_for_ranks();
       if (was_lost) return;
       lines_.push_back(
           fmt::format("node {} is lost with {}, and {}", slot.node, ranks_of(slot), obstacle));

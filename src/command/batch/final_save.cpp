@@ -47,7 +47,7 @@ class SaversTurn {
         stop_(std::move(stop)) {}
 
   void take(uint32_t turn, FinalSave::Handlers handlers) {
-    if (!board_.is_raised(Noticeboard::kSaving)) std::ignore = board_.raise(Noticeboard::kSaving);
+    if (!orders_.is_under_slurm()) std::ignore = board_.raise(Noticeboard::kSaving);
     const std::jthread beat([this](const std::stop_token& done) {
       for (; !done.stop_requested(); std::this_thread::sleep_for(kSaversBeat))
         board_.touch(Noticeboard::kSaving);
@@ -246,7 +246,11 @@ bool SaveWatch::is_under_way() {
 bool has_final_save_begun(const Noticeboard& board) { return board.is_raised(flag_of_turn(0)); }
 
 bool FinalSave::follow(const Roster* roster, Handlers handlers) {
-  watch_.look();
+  // The first turn is claimed before any look, as those take time.
+  if (roster == nullptr || next_turn_ > 0) {
+    if (board_.is_raised(Noticeboard::kSaveEnded)) return false;
+    watch_.look();
+  }
   const bool is_due = next_turn_ == 0 || watch_.has_been_silent_for(kSaverIsLostAfter);
   if (roster != nullptr && is_due && next_turn_ < kMostTurns) {
     const uint32_t turn = next_turn_++;

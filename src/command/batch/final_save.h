@@ -50,7 +50,7 @@ class FinalSave {
   FinalSave(const Noticeboard& board, const Orders& orders, const OwnStores& own)
       : board_(board), orders_(orders), own_(own), watch_(board) {}
 
-  // Call it often while the save is due. Returns false once no saver can be expected any more.
+  // Call it often while the save is due. Returns false once it has ended, or no saver is left.
   // `roster` is null for a task that may not save.
   bool follow(const Roster* roster, Handlers handlers);
 

@@ -76,6 +76,7 @@ class NodeTask {
   void take_sigterm();
   [[nodiscard]] std::optional<JobStatus> ask_slurm() const;
   std::optional<JobStatus> ask_slurm_in_hold();
+  bool look_for_save(bool is_holding, bool are_flags_due);
   void look_for_end();
   [[nodiscard]] bool are_most_hosts_ending() const;
   void save_if_most_ranks_end();

@@ -509,6 +509,18 @@ void Supervisor::report_on_members(const Evidence& evidence) {
   }
 }
 
+void Supervisor::requeue_for_nodes(const Evidence& evidence, bool has_asked) {
+  if (roster_.members.empty() && !evidence.store.is_running) {
+    saves_.requeue_unsaved("all ranks have died, and no spare is left for those of a lost node");
+  } else if (!has_asked) {
+    const bool has_members = !roster_.members.empty();
+    saves_.ask(
+        {has_members ? "as a member cannot restart" : "as a lost node's ranks cannot restart",
+         !has_members || evidence.can_start_steps ? "no spare is left" : "the step manager is lost",
+         true});
+  }
+}
+
 bool Supervisor::run_round() {
   // Nobody could answer while this process was stopped, as it is when the job is suspended.
   if (Clock::now() > round_ended_ + kCutOffAfter / 2 + orders_.period)
@@ -552,14 +564,7 @@ bool Supervisor::run_round() {
   };
   for (const std::string& line : lines) board_.announce(line);
   stop_servers_after_members(evidence);
-  if (roster_.needs_nodes && roster_.members.empty() && !evidence.store.is_running) {
-    saves_.requeue_unsaved("all ranks have died, and no spare is left for those of a lost node");
-  } else if (roster_.needs_nodes && !needed_nodes && roster_.members.empty()) {
-    saves_.ask({"as a lost node's ranks cannot restart", "no spare is left", true});
-  } else if (roster_.needs_nodes && !needed_nodes) {
-    saves_.ask({"as a member cannot restart",
-                evidence.can_start_steps ? "no spare is left" : "the step manager is lost", true});
-  }
+  if (roster_.needs_nodes) requeue_for_nodes(evidence, needed_nodes);
   if (roster_.term > 0) stand_in_for_script(evidence);
   if (roster_.term > 0 && !roster_.exit_code) end_without_first_host();
   report_on_members(evidence);  // First, so that a member which starts finds it.

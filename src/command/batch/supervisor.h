@@ -56,6 +56,7 @@ class Supervisor {
   void on_status(Errand& query);
   void stand_in_for_script(const Evidence& evidence);
   void end_without_first_host();
+  void requeue_for_nodes(const Evidence& evidence, bool has_asked);
   void look_for_stranded_ranks(Evidence& evidence);
   void stop_servers_after_members(const Evidence& evidence);
   void report_on_members(const Evidence& evidence);

@@ -143,46 +143,48 @@ bool NodeTask::follow_final_save() {
   // If handlers could end their ranks, to give them time would risk the whole store.
   const FinalSave::Handlers handlers =
       signals_.guards_ranks() ? std::optional(signals_.hold_began()) : std::nullopt;
-  if (!board_.is_raised(Noticeboard::kSaveEnded) &&
-      final_save_.follow(may_save ? &*roster_ : nullptr, handlers)) {
-    return true;
-  }
+  if (final_save_.follow(may_save ? &*roster_ : nullptr, handlers)) return true;
   if (requeue_ && !requeue_->exit_code()) return true;
   if (requeue_ && requeue_->exit_code() != 0)
     board_.announce("Slurm did not requeue the job: " + requeue_->output());
   return false;
 }
 
-// A hold ends only by what a look finds, however slow the file system or rare the looks.
+// Whether the hold can end, as nobody has asked for a save.
+bool NodeTask::look_for_save(bool is_holding, bool are_flags_due) {
+  const bool has_controller = scheduler_->has_controller();
+  const bool has_outlived = is_holding && has_supervisor_outlived_signal();
+  // Read first, as it is lowered only after kSaving has been raised.
+  const bool is_asking = is_holding &&
+                         Clock::now() < signals_.hold_began() + kLongestHoldForAnswer &&
+                         board_.is_raised(Noticeboard::kAskingSlurm);
+  if (is_holding) save_if_most_ranks_end();
+  is_save_due_ =
+      board_.is_raised(has_controller ? Noticeboard::kSaving : Noticeboard::kCancelled) ||
+      board_.is_raised(Noticeboard::kSaveEnded);
+  is_terminated_ = is_terminated_ || is_save_due_ || board_.is_raised(Noticeboard::kScriptEnded);
+  if (is_save_due_ || !are_flags_due) return false;
+  return has_controller ? !is_asking && has_outlived : !may_script_yet_save();
+}
+
+// A hold ends only by what a look finds, however slow the file system or rare the looks. Each flag
+// that it reads may take a second, which the save would lack.
 void NodeTask::look_for_end() {
   const bool is_holding = signals_.is_holding();
   const bool is_in_doubt =
       !is_terminated_ && signalled_at_ && Clock::now() < *signalled_at_ + kObeysSignalWithin;
   const Clock::time_point now = Clock::now();
   if ((!is_in_doubt && !is_holding) || now < next_look_for_end_) return;
+  // Until it has taken the signal, the ranks may not be guarded yet.
+  if (!signalled_at_ && roster_) return;
   const Clock::time_point flags_due = signals_.hold_began() + kTimeToRaiseFlag;
   next_look_for_end_ = now + orders_.period / (is_holding ? kLooksInHold : 1);
   if (now < flags_due) next_look_for_end_ = std::min(next_look_for_end_, flags_due);
-  const bool needs_no_save = is_holding && has_supervisor_outlived_signal() && now >= flags_due;
-  // Read first, as it is lowered only after kSaving has been raised.
-  const bool is_asking = is_holding && now < signals_.hold_began() + kLongestHoldForAnswer &&
-                         board_.is_raised(Noticeboard::kAskingSlurm);
-  const bool has_controller = scheduler_->has_controller();
-  if (!is_save_due_ && is_holding) save_if_most_ranks_end();
-  is_save_due_ = is_save_due_ || board_.is_raised(Noticeboard::kSaveEnded) ||
-                 board_.is_raised(has_controller ? Noticeboard::kSaving : Noticeboard::kCancelled);
-  // Until it has taken the signal, the ranks may not be guarded yet.
-  if (is_save_due_ && !signalled_at_ && roster_) return;
-  is_terminated_ = is_terminated_ || is_save_due_ || board_.is_raised(Noticeboard::kScriptEnded);
+  const bool needs_no_save = !is_save_due_ && look_for_save(is_holding, now >= flags_due);
   if (!is_holding) return;
-  if (roster_ && roster_->exit_code) {
-    signals_.end_hold();
-  } else if (is_save_due_) {
-    follow_final_save() ? signals_.prolong_hold() : signals_.end_hold();
-  } else if (has_controller ? !is_asking && needs_no_save
-                            : now >= flags_due && !may_script_yet_save()) {
-    signals_.end_hold();
-  }
+  if (is_save_due_) signals_.prolong_hold();
+  const bool is_over = roster_ && roster_->exit_code;
+  if (is_over || needs_no_save || (is_save_due_ && !follow_final_save())) signals_.end_hold();
 }
 
 // Slurm never hears the exit of a script whose node stays cut off. Returns false if the job ends

@@ -252,6 +252,15 @@ std::optional<int> serve_until_stopped(Store& store, const std::string& dir,
   return std::nullopt;
 }
 
+// The start must go on during a hold, or no store would be left to seal.
+bool gives_start_up(tools::Interrupts& interrupts, std::future<void>& hold) {
+  if (!hold.valid() && interrupts.take() != 0) {
+    if (interrupts.last().si_signo != SIGTERM) return true;
+    hold = std::async(std::launch::async, core::await_end_of_hold, interrupts.last().si_pid);
+  }
+  return hold.valid() && hold.wait_for(0s) == std::future_status::ready;
+}
+
 int serve(const Arguments& arguments) {
   if (arguments.dir.empty()) throw std::invalid_argument("name the job with --dir or HOLDFAST_DIR");
   if (arguments.stop) return stop_servers(arguments.dir);
@@ -263,15 +272,8 @@ int serve(const Arguments& arguments) {
   tools::Interrupts interrupts;
   const Options options{.dir = arguments.dir};
   holdfast_options raw = options.raw();
-  // The start must go on during a hold, or no store would be left to seal.
   std::future<void> hold;
-  std::function<bool()> gives_up = [&] {
-    if (!hold.valid() && interrupts.take() != 0) {
-      if (interrupts.last().si_signo != SIGTERM) return true;
-      hold = std::async(std::launch::async, core::await_end_of_hold, interrupts.last().si_pid);
-    }
-    return hold.valid() && hold.wait_for(0s) == std::future_status::ready;
-  };
+  std::function<bool()> gives_up = [&] { return gives_start_up(interrupts, hold); };
   raw.context = &gives_up;
   raw.interrupted = [](void* ask) { return (*static_cast<decltype(gives_up)*>(ask))() ? 1 : 0; };
   holdfast_store* opened = nullptr;

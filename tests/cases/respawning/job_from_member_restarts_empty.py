@@ -24,7 +24,7 @@ elif first:
 """
 # The cluster has a PID namespace of its own, so these are its three servers.
 output = play(
-    f"""export HOLDFAST_SNAPSHOT_DIR=$PWD/saved; sbatch {SUBMIT}; await test -e ready; sleep 2
+    f"""export HOLDFAST_SNAPSHOT_DIR=$PWD/saved HOLDFAST_SNAPSHOT_EVERY=1800; sbatch {SUBMIT}; await test -e ready; sleep 2
     servers=$(pgrep -f '^[^ ]* serve$'); touch killed; kill -STOP $servers; kill -KILL $servers; await test -e done""",
     {"model.py": MODEL},
     ["KillWait=1"],
