@@ -13,3 +13,5 @@ Rank: 2. Status: open. Tests: `cases.processes.slow_signal_handler_stops_rank`.
 **Considered, not built.** Blocking signals for the length of a call would hold them back for up to 2 s, or send them to other threads, in every program. A watchdog that takes the loop from a late leader does not help if the handler came while that held the rank's lock.
 
 **Rank.** It was filed as 3, but one warning signal can stop the whole store.
+
+[Another design](../weak-ranks.md#4-the-ranks-lock) joins the two. It has not been written.

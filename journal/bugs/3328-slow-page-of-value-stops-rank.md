@@ -11,3 +11,5 @@ Rank: 2. Status: open. Tests: `cases.calls.slow_page_of_value_stops_rank`.
 **Cause.** `Loop::submit` copies a batch's first calls with the rank's lock held, unless `is_slow_to_copy` finds them large. With `retry_for`, every single put takes that path too (read).
 
 **Rank.** It was filed as 3, but all calls of the rank hang.
+
+**Written, and not run:** the patch `program-cannot-hold-lock`. [Its entry](../weak-ranks.md) has the design.

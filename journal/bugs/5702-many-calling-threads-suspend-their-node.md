@@ -11,3 +11,5 @@ Rank: 3. Status: open. Tests: `cases.overload.many_calling_threads_suspend_their
 **Cause** (read). The thread that serves the sockets gives up the rank's lock in each turn (`Loop::turn`), and then queues for it behind all callers (`FairMutex`), each of which must be woken. So each message waits for a whole round of the program's threads.
 
 **To try.** The thread that serves the sockets goes to the front of that queue.
+
+**Written, and not run:** the patch `program-cannot-hold-lock`. [Its entry](../weak-ranks.md) has the design.

@@ -11,3 +11,5 @@ Rank: 2. Status: open. Tests: `cases.guests.patient_puts_of_many_guests_starve`.
 **Cause** (read). A guest's offer of its block lapses after 3.2 s without a pull (`BlockSender::tick`), though its call still waits in `Gateway::review_waiting`. At its turn the fetch fails, and the next try joins the end of the line.
 
 **To try.** One line by age for a rank's threads, guests and thin ranks, in which a repeat keeps its age. See also bugs [5704](5704-puts-of-many-guests-collapse.md) and [5705](5705-repeated-puts-of-many-threads-starve.md).
+
+**Written, and not run:** the patch `oldest-caller-first`. [Its entry](../weak-ranks.md) has the design.

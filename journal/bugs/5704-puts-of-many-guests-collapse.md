@@ -11,3 +11,5 @@ Rank: 2. Status: open. Tests: `cases.guests.puts_of_many_guests_collapse`.
 **Cause** (read). `Gateway::review_waiting` gives room in order of arrival to any call that is not yet past its deadline. Under a standing queue each gets it with almost no time left, and fails. A repeat joins the end of the line, as only the rank behind the gateway knows its age.
 
 **To try.** As for [bug 5703](5703-patient-puts-of-many-guests-starve.md), and no room for a call that is out of time.
+
+**Written, and not run:** the patch `oldest-caller-first`. [Its entry](../weak-ranks.md) has the design.

@@ -11,3 +11,5 @@ Rank: 2. Status: open. Tests: `cases.overload.repeated_puts_of_many_threads_star
 **Cause** (read). A put that `Loop::admit` refuses, in `await_line` or for want of room, never reaches the `Origin`, whose `Refusals` give a repeat its age. So its repeats stay young, and lose to the threads that come just as a block has ended.
 
 **To try.** As for [bug 5703](5703-patient-puts-of-many-guests-starve.md).
+
+**Written, and not run:** the patch `oldest-caller-first`. [Its entry](../weak-ranks.md) has the design.
