@@ -1,6 +1,6 @@
 # Once ranks had left, one death cost the job its last snapshot, though others held every key
 
-Rank: 1. Status: fixed. Tests: `cases.snapshots.shrunken_job_is_never_saved`, `cases.snapshots.one_death_after_leaves_loses_last_snapshot`, `cases.snapshots.one_kill_beside_leavers_loses_last_snapshot`, `sim.LastSave.NeedsOnlyOneHolderOfEachRange`, `cases.snapshots.death_of_only_rank_left_loses_writes`, `cases.snapshots.two_crashes_beside_leavers_lose_last_snapshot`, `sim.Leavers.KeepTheLastSnapshotThroughTheCrashOfTheLastTwoRanks`, `sim.Leavers.ThatHaveGoneCouldNotHaveWrittenWithTheDead`, `cases.snapshots.death_of_only_rank_left_loses_later_writes`, `cases.leaving.failed_ranks_lower_the_floor`, `cases.leaving.shrunken_job_hides_why_writes_fail`, `cases.leaving.sigterm_to_needed_server_lowers_the_floor`, `sim.Floor.KeepsTheFewestLeaversHoweverCloseTogetherTheyLeave`, `sim.Floor.RefusesWritesOnceRanksHadToGoUntilARecovery`.
+Rank: 1. Status: partly fixed. Tests: `cases.snapshots.failed_ranks_leave_last_node_unsaved` (expected to fail), `cases.snapshots.shrunken_job_is_never_saved`, `cases.snapshots.one_death_after_leaves_loses_last_snapshot`, `cases.snapshots.one_kill_beside_leavers_loses_last_snapshot`, `sim.LastSave.NeedsOnlyOneHolderOfEachRange`, `cases.snapshots.death_of_only_rank_left_loses_writes`, `cases.snapshots.two_crashes_beside_leavers_lose_last_snapshot`, `sim.Leavers.KeepTheLastSnapshotThroughTheCrashOfTheLastTwoRanks`, `sim.Leavers.ThatHaveGoneCouldNotHaveWrittenWithTheDead`, `cases.snapshots.death_of_only_rank_left_loses_later_writes`, `cases.leaving.failed_ranks_lower_the_floor`, `cases.leaving.shrunken_job_hides_why_writes_fail`, `cases.leaving.sigterm_to_needed_server_lowers_the_floor`, `sim.Floor.KeepsTheFewestLeaversHoweverCloseTogetherTheyLeave`, `sim.Floor.RefusesWritesOnceRanksHadToGoUntilARecovery`.
 
 **Found by** a model testing snapshots, in 11 of 128 runs, and again by a model testing the operator's tools.
 
@@ -61,3 +61,5 @@ A rank that has to go does so, and writes are then refused. So no write is ackno
 
 **No store could do more.** A job that two ranks have left after errors has its data on one node. If that dies too, no process is left, and only a write to disk before each acknowledgement would keep the data.
 P1 covers two failures, and counts such an exit as one.
+
+**Reopened.** The two failed ranks have stopped all writes, so a save at that moment would have every one. The job makes none, and the last node's death then loses them. Only a sealed store can be saved below the floor, and `recover` must be able to lift that seal. That has not been tried.

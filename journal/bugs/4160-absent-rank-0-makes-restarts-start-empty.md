@@ -1,6 +1,6 @@
 # A rank 0 that its heir had started the job without made the restarts start empty
 
-Rank: 1. Status: fixed. Tests: `cases.respawning.absent_rank_0_makes_restarts_start_empty`, `cases.respawning.absent_rank_0_forgets_closed_store`, `cases.respawning.absent_rank_0_forgets_unrecorded_store`, `cases.respawning.next_store_of_first_rank_0_is_not_new`.
+Rank: 1. Status: partly fixed. Tests: `cases.respawning.absent_rank_0_forgets_store_without_trace` (expected to fail), `cases.respawning.absent_rank_0_makes_restarts_start_empty`, `cases.respawning.absent_rank_0_forgets_closed_store`, `cases.respawning.absent_rank_0_forgets_unrecorded_store`, `cases.respawning.next_store_of_first_rank_0_is_not_new`.
 
 **Found by** a model testing [the heir](../heir-of-rank-0.md), which caused it. It was in no release. It is [bug 494](494-absent-rank-makes-restarts-start-empty.md) again, for rank 0.
 
@@ -16,3 +16,5 @@ Now rank 0 marks each store that it has been in, in its first life too, and its 
 That was not enough by itself, by reading: the woken rank 0 still held the registrations of the others' first lives, and could count those. So it begins again if its meeting is gone after it has named an heir, or if a new store is on record.
 
 **The limit,** as for a restarted rank 0. A store that has left neither a record nor a snapshot cannot be told from none.
+
+**Reopened.** The launcher knows that a store had opened, and could tell its restarts. Any such rank would then forbid an empty start. That has not been tried.

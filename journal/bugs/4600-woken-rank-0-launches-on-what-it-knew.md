@@ -1,6 +1,6 @@
 # A rank 0 that woke in its start launched an empty store on what it knew before
 
-Rank: 1. Status: fixed. Tests: `cases.respawning.woken_rank_0_counts_first_lives`, `cases.series.woken_rank_0_launches_over_finished_store`, `bootstrap.OneJob.AMeetingThatWasReplacedNeitherReturnsNorLaunches`.
+Rank: 1. Status: partly fixed. Tests: `cases.respawning.absent_rank_0_forgets_store_without_trace` (expected to fail), `cases.respawning.woken_rank_0_counts_first_lives`, `cases.series.woken_rank_0_launches_over_finished_store`, `bootstrap.OneJob.AMeetingThatWasReplacedNeitherReturnsNorLaunches`.
 
 **Found by** a model reading the fix of [bug 4162](4162-woken-rank-0-ousts-its-heirs-store.md). The second form was found while reproducing the first.
 
@@ -13,3 +13,5 @@ And the record was granted over any store that had finished, even one that began
 **Fix.** The meeting is the right to launch; see [the journal](../heir-of-rank-0.md#the-meeting-is-the-right-to-launch).
 
 **The limit.** A rendezvous and an all-gather still put their file back, and launch without it. They have no heir.
+
+**Reopened.** Every kind of start could check its claim again before `open` returns. That has not been tried. The case shows only the remainder that this bug shares with bug 4160, and none shows the rendezvous.

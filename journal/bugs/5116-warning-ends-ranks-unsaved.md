@@ -1,6 +1,6 @@
 # Ranks with no handler died of a warning SIGTERM, unsaved
 
-Rank: 1. Status: fixed. Tests: `cases.launching.warning_ends_ranks_unsaved`.
+Rank: 1. Status: partly fixed. Tests: `cases.launching.warning_ends_untraced_ranks_unsaved` (expected to fail), `cases.launching.warning_ends_ranks_unsaved`.
 
 **Found by** a model fixing [bug 5100](5100-slurm-ends-job-unsaved.md).
 

@@ -1,6 +1,6 @@
 # A snapshot whose seal had been lifted passed for one with every write
 
-Rank: 1. Status: fixed. Tests: `cases.series.lifted_seal_passes_for_every_write`.
+Rank: 1. Status: partly fixed. Tests: `cases.series.lifted_seal_passes_without_its_mark` (expected to fail), `cases.series.lifted_seal_passes_for_every_write`.
 
 **Found by** a model reading the launcher.
 

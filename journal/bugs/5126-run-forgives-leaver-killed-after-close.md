@@ -1,6 +1,6 @@
 # `run` exited with 0 for a rank that had left, and was killed after the store had closed
 
-Rank: 1. Status: fixed. Tests: `cases.launching.run_forgives_leaver_killed_after_close`.
+Rank: 1. Status: partly fixed. Tests: `cases.launching.run_forgives_kill_without_store` (expected to fail), `cases.launching.run_forgives_leaver_killed_after_close`.
 
 **Found by** a model testing the operator's tools.
 

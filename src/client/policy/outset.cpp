@@ -142,6 +142,7 @@ bool still_answers(const Tenant& tenant, const RankOptions& options) {
 std::vector<Tenant> tenants_with_writes(const fs::path& series) {
   std::vector<Tenant> tenants = unsaved_tenants(series);
   std::erase_if(tenants, [&](const Tenant& tenant) {
+    if (has_unsaved_forerunner(series / tenant.claim)) return false;
     try {
       const std::optional<JobRecord> claimed = Directory(series / tenant.claim).read_job();
       if (!claimed) return !has_any_snapshot(series, tenant.claim);
@@ -164,6 +165,11 @@ bool may_go_back(const RankOptions& options) { return options.series.every > Dur
       what_is_missing(to),
       to ? "with that snapshot in HOLDFAST_RESTORE if it is wanted" : "without HOLDFAST_RESTORE",
       kHowToGoBack));
+}
+
+void refuse_if_job_is_ending(const RankOptions& options) {
+  if (options.launch_notes.empty() || !has_noted_ending(options.launch_notes)) return;
+  throw SnapshotError("the job is being ended, so a store that opened now would not be saved");
 }
 
 // Not only in the log, as that is off by default.
@@ -252,6 +258,7 @@ SeriesExtents OutsetChooser::look_at_series() const {
 Outset OutsetChooser::choose(const OutsetQuestion& question) const {
   const auto& [dead, furthest, meeting] = question;
   const SeriesOptions& series = options_.series;
+  refuse_if_job_is_ending(options_);
   refuse_if_behind(furthest.series, options_.config);
   Outset outset{.plan = {series, {.batch_job = options_.system_job}}};
   outset.plan.owner = options_.owner;
@@ -270,11 +277,16 @@ Outset OutsetChooser::choose(const OutsetQuestion& question) const {
                              [&](const auto& each) { return still_answers(each, options_); }))
       refuse_to_go_back(kChainHasBroken, newest_of_all(series.directory, {}));
     tenancy_.take(outset.plan, options_.config, meeting);
+    // One that was closing has saved meanwhile.
+    std::erase_if(unsaved, [&](const Tenant& tenant) {
+      return has_sealed_snapshot(series.directory, tenant.claim);
+    });
+    if (!unsaved.empty()) note_unsaved_forerunner(outset.plan);
     claim_series(series.directory, options_.system_job);
   }
   refuse_if_behind(furthest.restore, options_.config);
   const RestoreSource source = choose_source(dead);
-  check_for_lost_writes(source, dead, std::move(unsaved));
+  check_for_lost_writes(source, dead, !unsaved.empty());
   if (!source.path.empty()) {
     if (dead && source.reason == Reason::kStoreDied) {
       outset.plan.replaces =
@@ -290,6 +302,7 @@ Outset OutsetChooser::choose(const OutsetQuestion& question) const {
   if (!series.directory.empty()) {
     trace_lineage(outset.plan.lineage, series.directory, outset.plan.source);
   }
+  refuse_if_job_is_ending(options_);  // The choice may have taken long.
   return outset;
 }
 
@@ -302,18 +315,14 @@ bool OutsetChooser::carries_series_on(const std::optional<DeadJob>& dead) const 
 // A snapshot that the user has named is wanted, and `launch` has judged that of a requeue.
 void OutsetChooser::check_for_lost_writes(const RestoreSource& source,
                                           const std::optional<DeadJob>& dead,
-                                          std::vector<Tenant> unsaved) const {
-  // One that was closing has saved meanwhile.
-  std::erase_if(unsaved, [&](const Tenant& tenant) {
-    return has_sealed_snapshot(options_.series.directory, tenant.claim);
-  });
+                                          bool follows_unsaved) const {
   const bool has_died = dead && source.reason == Reason::kStoreDied;
   if (has_died) {
     const SnapshotOrigin origin = read_origin(source.path).value_or(SnapshotOrigin{});
     const bool is_its_own =
-        dead->launch != 0 ? origin.lineage.launch == dead->launch : unsaved.empty();
+        dead->launch != 0 ? origin.lineage.launch == dead->launch : !follows_unsaved;
     if (is_sealed(fs::path(source.path)) && is_its_own) return;
-  } else if (unsaved.empty() || !carries_series_on(dead)) {
+  } else if (!follows_unsaved || !carries_series_on(dead)) {
     return;
   }
   const auto to = source.path.empty() ? std::nullopt : std::optional<fs::path>(source.path);

@@ -28,7 +28,7 @@ class OutsetChooser {
   [[nodiscard]] RestoreSource choose_source(const std::optional<DeadJob>& dead) const;
   [[nodiscard]] bool carries_series_on(const std::optional<DeadJob>& dead) const;
   void check_for_lost_writes(const RestoreSource& source, const std::optional<DeadJob>& dead,
-                             std::vector<Tenant> unsaved) const;
+                             bool follows_unsaved) const;
   [[nodiscard]] RestoreSource identify(const RestoreSource& chosen) const;
   [[nodiscard]] bool takes_place_of(const DeadJob& dead) const;
   [[nodiscard]] std::string newest_own(const DeadJob& dead = {}) const;

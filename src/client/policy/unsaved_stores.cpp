@@ -12,6 +12,7 @@ namespace holdfast::core {
 namespace {
 
 constexpr std::string_view kReopenedName = "reopened";
+constexpr std::string_view kForerunnerName = "follows-unsaved";
 
 bool is_saved_under(const SeriesEntry& entry, const std::string& claim) {
   return !entry.is_partial && read_tenant(entry.path).value_or(Tenant{}).claim == claim;
@@ -57,8 +58,9 @@ std::vector<Tenant> unsaved_tenants(const std::filesystem::path& series) {
   std::vector<Tenant> unsaved;
   for (const std::filesystem::path& claim : claims_in(series)) {
     std::error_code ignored;
-    if (exists(unwritten_mark(claim), ignored) || has_sealed_snapshot(series, claim.filename()))
-      continue;
+    const bool lacks_nothing =
+        exists(unwritten_mark(claim), ignored) && !has_unsaved_forerunner(claim);
+    if (lacks_nothing || has_sealed_snapshot(series, claim.filename())) continue;
     unsaved.push_back(read_tenant(claim).value_or(Tenant{.claim = claim.filename()}));
   }
   return unsaved;
@@ -68,6 +70,17 @@ void note_unwritten_claim(const SavePlan& plan) {
   if (!plan.tenant) return;
   const std::ofstream mark(
       unwritten_mark(std::filesystem::path(plan.series.directory) / plan.tenant->claim));
+}
+
+void note_unsaved_forerunner(const SavePlan& plan) {
+  if (!plan.tenant) return;
+  const std::ofstream mark(std::filesystem::path(plan.series.directory) / plan.tenant->claim /
+                           kForerunnerName);
+}
+
+bool has_unsaved_forerunner(const std::filesystem::path& claim) {
+  std::error_code ignored;
+  return exists(claim / kForerunnerName, ignored);
 }
 
 // Any snapshot has the writes from before its origin was written.

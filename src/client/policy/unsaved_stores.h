@@ -25,6 +25,11 @@ bool has_sealed_snapshot(const std::filesystem::path& series, const std::string&
 // For a store that has taken no write, and never will. It then does not count as unsaved.
 void note_unwritten_claim(const SavePlan& plan);
 
+// A start removes the claims of unsaved stores, and may then fail. So its own stands for them,
+// until it has a sealed snapshot.
+void note_unsaved_forerunner(const SavePlan& plan);
+bool has_unsaved_forerunner(const std::filesystem::path& claim);
+
 // Says which writes a job would lack if it went back to that snapshot, or started empty.
 std::string what_is_missing(const std::optional<std::filesystem::path>& snapshot);
 

@@ -10,6 +10,7 @@
 #include "command/batch/slurm.h"
 #include "command/batch/unsaved_writes.h"
 #include "command/launcher/job_view.h"
+#include "node/directory/launcher_marks.h"
 #include "protocol/membership/view/seating.h"
 
 namespace holdfast::tools {
@@ -52,8 +53,11 @@ class SaversTurn {
       for (; !done.stop_requested(); std::this_thread::sleep_for(kSaversBeat))
         board_.touch(Noticeboard::kSaving);
     });
-    // On the side, as it may wait for the file system.
-    const std::jthread tell([this] { board_.announce("saving the job as it ends"); });
+    // On the side, as these may wait for the file system.
+    const std::jthread tell([this] {
+      core::note_ending(orders_.exit.notes);
+      board_.announce("saving the job as it ends");
+    });
     bool is_saved = false;
     Clock::time_point began = Clock::now();
     try {

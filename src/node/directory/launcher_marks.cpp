@@ -20,6 +20,7 @@ constexpr const char* kUnusedMark = "unused";
 constexpr const char* kRunningMark = "launch";
 constexpr const char* kOpenStoreSuffix = ".opened";
 constexpr const char* kPeriodicSuffix = ".periodic";
+constexpr const char* kEndingSuffix = ".ending";
 constexpr const char* kPassedOverSuffix = ".passed-over";
 constexpr std::string_view kLeftMark = "left.";
 constexpr std::string_view kThinLeftMark = "thin-left.";
@@ -255,6 +256,14 @@ void note_periodic_saves(const std::filesystem::path& file) {
 
 bool has_noted_periodic_saves(const std::filesystem::path& file) {
   return std::ifstream(file.native() + kPeriodicSuffix).is_open();
+}
+
+void note_ending(const std::filesystem::path& file) {
+  const std::ofstream mark(file.native() + kEndingSuffix, std::ios::app);
+}
+
+bool has_noted_ending(const std::filesystem::path& file) {
+  return std::ifstream(file.native() + kEndingSuffix).is_open();
 }
 
 void note_resume_passed_over(const std::filesystem::path& file) {

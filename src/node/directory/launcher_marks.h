@@ -120,6 +120,9 @@ bool has_noted_open_store(const std::filesystem::path& file);
 // The program or a wrapper may set HOLDFAST_SNAPSHOT_EVERY, where `launch` does not see it.
 void note_periodic_saves(const std::filesystem::path& file);
 bool has_noted_periodic_saves(const std::filesystem::path& file);
+// The launch's emergency save has begun, and would miss a store that opened later.
+void note_ending(const std::filesystem::path& file);
+bool has_noted_ending(const std::filesystem::path& file);
 // A store has left a requeue's snapshot to another. It is unused if no other has opened.
 void note_resume_passed_over(const std::filesystem::path& file);
 bool has_resume_gone_unused(const std::filesystem::path& file);

@@ -32,7 +32,9 @@ def scenario(place):
     first[2].send_signal(signal.SIGSTOP)
     for rank in first[:2]:
         rank.kill(), rank.wait()
-    second = place.ranks(3, place.python(SECOND), **place.saving(dir=place.dir + "-2"))
+    second = place.ranks(
+        3, place.python(SECOND), **place.saving(dir=place.dir + "-2", snapshot_every=3600)
+    )
     assert [rank.wait(60) for rank in second] == [0, 0, 0]
     print("after the second run:", place.listing())
     first[2].send_signal(signal.SIGKILL if CONTROL else signal.SIGCONT)
