@@ -63,7 +63,7 @@ HOLDFAST_API holdfast_result holdfast_checkpoints_resume(holdfast_checkpoints* c
  * Among all ranks or a group, the lowest `at_most` counts, and some may use the plain form. One
  * rank's call discards at once, while the others may still be reading those steps. A rank
  * that was down while the others met gets CONFLICT if they have saved a step above it since, until
- * it has resumed with them.
+ * its handle has resumed with them, or a life that it attended has saved a step.
  *
  * The processes of a member or of a numbered life do not wait for each other, so all must give the
  * same `at_most`. The first to call begins the life. A later call discards nothing, and is

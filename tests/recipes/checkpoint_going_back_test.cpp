@@ -132,6 +132,24 @@ TEST(GoingBack, AFirstPutBelowTheLatestStepReplacesNoWriter) {
   model.save(writer, 4, 2);
 }
 
+TEST(GoingBack, ASuccessorMaySaveBelowWhatTheOldWriterHasAddedIfThatIsKept) {
+  for (const int64_t added : {6, 7}) {
+    ThreeSteps model(1);
+    model.job.restore();
+    ModelProcess& writer = model.start();
+    ModelProcess& successor = model.start();
+    model.save(writer, 3, 2);
+    ASSERT_EQ(successor.latest(), 3);
+    for (int64_t step = 4; step <= added; ++step) model.save(writer, step, 2);
+    if (added == 6) {
+      model.save(successor, 4, 3);
+    } else {
+      EXPECT_THAT([&] { successor.put(4, 0, {3}); },
+                  ThrowsMessage<std::invalid_argument>(HasSubstr("so many higher steps")));
+    }
+  }
+}
+
 TEST(GoingBack, OnlyTheFirstProcessOfANumberedLifeDiscards) {
   ThreeSteps model;
   EXPECT_THAT([&] { model.start().resume(1, 2); }, names_at_most());
@@ -275,6 +293,8 @@ TEST(GoingBack, ARankThatMissedALifeDiscardsItsStepsOnlyOnceItHasResumed) {
 
     model.job.change_view({.resumed = {away.process.member().value()}});
     ASSERT_THAT(meet_at_most(model.job, all, plain), testing::Each(3));
+    // A new handle knows only of the lives that are on record.
+    if (has_new_handle) model.save(*all[0], 4, 3);
     if (has_new_handle) away.free_handle();
     std::vector<int64_t> limits = plain;
     limits.back() = 2;

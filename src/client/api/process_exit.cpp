@@ -23,7 +23,7 @@ namespace {
 constexpr Duration kWaitFromWithinCall = std::chrono::seconds(5);
 constexpr Duration kExitPoll = std::chrono::milliseconds(1);
 
-std::atomic<bool> has_opened = false;
+std::atomic<bool> has_opened_a_store = false;
 std::atomic<Leaving> exit_leaving = Leaving::kNo;
 std::atomic<bool> knows_exit_status = false;
 std::atomic<bool> has_untold_failure = false;
@@ -38,7 +38,7 @@ ThreadSlot<const InsideLibrary>& innermost_call() {
 }
 
 void for_each_session(absl::FunctionRef<void(Session&)> visit) {
-  if (!has_opened) return;
+  if (!has_opened_a_store) return;
   visit_noted_sessions([&](Session& session) {
     if (!session.forked()) visit(session);
   });
@@ -71,7 +71,7 @@ void await_all_puts() {
 // Unlike an atexit handler, this runs after all of the program's own, which may still make calls.
 // dlclose does not run it, as the library is linked so that it is never unloaded.
 [[gnu::destructor]] void end_all_stores() {
-  if (!has_opened) return;
+  if (!has_opened_a_store) return;
   [[maybe_unused]] const bool can_throw = prepare_to_throw();  // It must go on regardless.
   const CallerState caller;
   abandon_interrupted_call();
@@ -164,7 +164,7 @@ bool is_called_by([[maybe_unused]] void (*function)(int), [[maybe_unused]] std::
 
 // Whether this thread runs an exit handler that is later than ours. Nothing but the stack tells.
 bool exits_with_unknown_status() {
-  return has_opened && !knows_exit_status && is_called_by(&std::exit, "exit");
+  return has_opened_a_store && !knows_exit_status && is_called_by(&std::exit, "exit");
 }
 
 }  // namespace
@@ -172,7 +172,7 @@ bool exits_with_unknown_status() {
 void end_stores_at_exit() {
   exit_after_programs_last_thread();
   calls_since_open = 0;
-  if (has_opened.exchange(true)) return;
+  if (has_opened_a_store.exchange(true)) return;
   pthread_atfork([] { adding_handler.lock(); }, [] { adding_handler.unlock(); },
                  [] {
                    adding_handler.unlock();
