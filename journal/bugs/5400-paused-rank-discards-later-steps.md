@@ -14,3 +14,4 @@ Where a reset has taken the attendance, a handle that has resumed goes by the li
 **Test.** The case fails at f119590d, and passes with the fix. The unit test covers a new handle, repeats, and going back after a plain resume.
 
 **Cost.** One get for each life on record that the handle does not know, only with `at_most`. A rank that missed a life must resume plainly before it alone can go back.
+A new handle knows only the lives on record, so it still gets `Conflict` if the life that its rank attended saved nothing and is over. The unit test first expected otherwise.

@@ -14,4 +14,5 @@ Rank: 3. Status: fixed. Tests: `cases.thin.barrier_leaves_out_thin_ranks_of_fail
 
 **Cost.** The first barrier after a whole node has failed takes that much longer, in a job with thin ranks.
 
-**Limit.** A rank that takes longer cannot be told from one that died with its node. While its storers are paused, its calls without `retry_for` may fail.
+**No fix exists for a rank that takes longer.** Until it reaches a storer, the job gets the same messages from it as from one that died with its node: none. A barrier must open without the dead, so any finite wait leaves out some live rank.
+A silent storer is left out for the same reason, and the barrier's list says so. That its calls may fail meanwhile is [bug 5422](5422-calls-fail-while-all-storers-of-node-pause.md).
