@@ -4,6 +4,24 @@
 #include "node/guest/attach.h"
 
 namespace holdfast::tools {
+namespace {
+
+// A thin rank that ends by `_exit` or a signal leaves no mark of its own. No snapshot lists the
+// life that stands for it here, so any resume counts as lacking its writes.
+void mark_silent_leavers(const std::filesystem::path& directory,
+                         const std::set<core::Rank>& ranks) {
+  const std::optional<core::JobRecord> job = core::Directory(directory).read_job();
+  if (!job || job->finished) return;
+  const core::LauncherMarks marks(directory);
+  const core::Numbering numbering = marks.numbering();
+  for (const core::Rank rank : ranks) {
+    if (numbering.is_thin(numbering.in_store(rank.value)) &&
+        marks.thin_life_that_left(rank).empty())
+      marks.mark_thin_left(rank, std::to_string(job->launch().value) + ".unknown");
+  }
+}
+
+}  // namespace
 
 void ThinExits::review(const std::filesystem::path& directory) {
   using namespace std::chrono_literals;
@@ -15,7 +33,14 @@ void ThinExits::review(const std::filesystem::path& directory) {
   if (exited_.empty() || now < next_) return;
   next_ = now + 1s;
   if (!core::LauncherMarks(directory).numbering().has_thin_ranks()) return;
-  telling_ = std::async(std::launch::async, tell, directory, exited_, told_);
+  telling_ = std::async(std::launch::async, [directory, fresh = std::exchange(unmarked_, {}),
+                                             exited = exited_, told = told_] {
+    try {
+      if (!fresh.empty()) mark_silent_leavers(directory, fresh);
+    } catch (const core::StartError&) {  // NOLINT(bugprone-empty-catch): it has no record to read.
+    }
+    return tell(directory, exited, told);
+  });
 }
 
 // A program may open one store after another, and each must hear.

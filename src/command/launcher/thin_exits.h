@@ -13,7 +13,10 @@ namespace holdfast::tools {
 // so it would wait for one that never opened it for the whole of HOLDFAST_TIMEOUT.
 class ThinExits {
  public:
-  void note(core::Rank rank) { exited_.insert(rank); }  // Any rank, by the program's number.
+  // Any rank, by the program's number.
+  void note(core::Rank rank) {
+    if (exited_.insert(rank).second) unmarked_.insert(rank);
+  }
   void review(const std::filesystem::path& directory);  // Does not block.
 
  private:
@@ -25,6 +28,7 @@ class ThinExits {
                    Told told);
 
   std::set<core::Rank> exited_;
+  std::set<core::Rank> unmarked_;  // Those that no review has seen yet.
   Told told_;
   std::future<Told> telling_;
   std::chrono::steady_clock::time_point next_;
