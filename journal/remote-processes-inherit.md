@@ -25,4 +25,5 @@ A member's process is started by MPI's launcher, and needs whatever that adds. N
 Each agent leaves its first environment on the noticeboard, which only the user can read. An entry that equals one of this host's, or of the launcher's host's, did not come from MPI. It is dropped, or replaced by this host's if it describes the host.
 That works for any launcher. It costs a file for each host, and two small reads for each process.
 
-If members reach their hosts by another route than agents do, that route's start-up variables pass for MPI's, except those named `HOLDFAST_`.
+If members reach their hosts by another route than agents do, that route's start-up variables pass for MPI's.
+At first all `HOLDFAST_` names were dropped for that reason. A model testing the change showed that this lost the settings of an `--mpi` command ([5226](bugs/5226-mpi-commands-settings-are-dropped.md)), so only `launch`'s own are.

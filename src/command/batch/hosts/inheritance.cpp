@@ -103,7 +103,7 @@ Variables variables_under_mpi(const HostOrders& orders, const Variables& given,
   for (const auto& [name, value] : given) {
     const bool is_copy = has_entry(of_launchers_host, name, value);
     if (!may_describe_host(name)) {
-      const bool is_stray = name.starts_with("HOLDFAST_") || has_entry(of_host, name, value);
+      const bool is_stray = name.starts_with("HOLDFAST_LAUNCH_") || has_entry(of_host, name, value);
       if (!is_copy && !is_stray) of_mpi[name] = value;
     } else if (!is_copy) {
       kept[name] = value;

@@ -105,6 +105,7 @@ int run_program(const Orders& orders, const Ticket& ticket) {
   sigaddset(&signals, SIGCHLD);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, no exit code would be kept.
+  std::signal(SIGHUP, SIG_DFL);   // An agent ignores it, for the sake of its ranks.
   const Descriptor input = open_input(orders);
   try {
     Process program(
