@@ -5,7 +5,7 @@ Rank: 3. Status: open. Tests: `cases.thin.resume_does_not_run_thin_leaver_again`
 **Found by** a model reading the manual, which admits it.
 
 **How it showed.** A thin rank put a key and left. All ranks died, and the job resumed from an older snapshot. `run` exits with 1 and says that the rank's writes may be missing ([bug 4522](4522-resume-hides-loss-of-thin-leavers-writes.md)). A storer would have been run again.
-By reading, a launcher that does not share the rank's `HOLDFAST_DIR` sees no mark, and exits with 0. That part would be of rank 1.
+That a launcher could miss this altogether was [bug 5423](5423-thin-leaver-of-other-directory.md).
 
 **Cause.** A launcher revives ended ranks only when a resume is stuck for want of them, and none waits for a thin rank.
 

@@ -95,6 +95,15 @@ RankOptions agreed_options(const holdfast_options& given) {
   return options;
 }
 
+// The launcher may not share this rank's directory, so the marks of thin leavers go in its own too.
+std::vector<LauncherMarks> marks_of_thin_leavers(const RankConfig& config) {
+  std::error_code ignored;
+  std::vector<LauncherMarks> all{LauncherMarks(std::filesystem::absolute(config.dir, ignored))};
+  const std::string launchers = of_own_job(process_environment)(kLaunchDirVariable);
+  if (!launchers.empty() && !is_same_place(launchers, config.dir)) all.emplace_back(launchers);
+  return all;
+}
+
 // A thin rank that had left before the snapshot has lost nothing by a resume from it.
 void forget_saved_thin_leavers(const LauncherMarks& marks, const SavePlan& plan) {
   if (plan.replaces == 0 || plan.source.path.empty() || !plan.numbering.has_thin_ranks()) return;
@@ -124,7 +133,8 @@ void note_joined(const RankOptions& options, bool has_launched, const SavePlan& 
 void note_loaded(const RankOptions& options, bool has_launched, const SavePlan& plan) {
   const RankConfig& config = options.config;
   if (config.rank != 0 && !has_launched) return;
-  forget_saved_thin_leavers(LauncherMarks(config.dir), plan);
+  for (const LauncherMarks& marks : marks_of_thin_leavers(config))
+    forget_saved_thin_leavers(marks, plan);
   if (config.rank == 0 && !config.is_stand_in) {
     LauncherMarks(config.dir).mark_lived(plan.lineage.launch, config.restarts.value_or(0));
   }
@@ -165,11 +175,14 @@ std::shared_ptr<Session> open_thin_session(RankOptions& options, const CallOptio
     const LauncherMarks marks(std::filesystem::absolute(config.dir, ignored));
     const Rank self = config.programs_rank();
     const std::string life = life_name(session->known_news()->launch, rank.self.incarnation);
+    const std::vector<LauncherMarks> places = marks_of_thin_leavers(config);
     if (*config.restarts > 0) {
       marks.mark_opened(self, life);
-      marks.forget_thin_left(self);
+      for (const LauncherMarks& place : places) place.forget_thin_left(self);
     }
-    session->on_leaving([=] { marks.mark_thin_left(self, life); });
+    session->on_leaving([=] {
+      for (const LauncherMarks& place : places) place.mark_thin_left(self, life);
+    });
   }
   session->on_closed([reporter = LauncherReporter(options),
                       own = CloseReport{session->known_news()->launch, config.programs_rank()}] {

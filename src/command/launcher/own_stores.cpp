@@ -56,11 +56,12 @@ bool is_resumed(const StoreReport& store, const std::vector<StoreReport>& all) {
   });
 }
 
-std::string why_thin_writes_are_lost(const std::vector<StoreReport>& all) {
+std::string why_thin_writes_are_lost(const std::vector<StoreReport>& all,
+                                     const std::filesystem::path& home) {
   for (const StoreReport& store : all) {
     if (!is_resumed(store, all)) continue;
-    const std::vector<core::Rank> ranks =
-        core::LauncherMarks(store.directory).thin_leavers_of(store.launch);
+    std::vector<core::Rank> ranks = core::LauncherMarks(home).thin_leavers_of(store.launch);
+    if (ranks.empty()) ranks = core::LauncherMarks(store.directory).thin_leavers_of(store.launch);
     if (ranks.empty()) continue;
     return fmt::format(
         "the job resumed from a snapshot that may lack the last writes of {} that had ended "
@@ -154,7 +155,7 @@ std::string OwnStores::why_any_unsaved(uint32_t size) const {
     }
   }
   const std::vector<StoreReport> all = stores(size);
-  if (std::string why = why_thin_writes_are_lost(all); !why.empty()) return why;
+  if (std::string why = why_thin_writes_are_lost(all, directory_); !why.empty()) return why;
   std::string failed_restore;  // It counts only if no other try has opened a store.
   bool has_any_run = false;
   for (const StoreReport& store : std::views::reverse(all)) {
