@@ -8,7 +8,7 @@ Rank: 1. Status: fixed. Tests: `cases.snapshots.power_cut_undoes_name_of_snapsho
 
 **Cause.** Since 2.16 the client asks the metadata server to commit only at a regular file's first sync, and never for a directory.
 
-**Fix.** After the rename, a save makes an empty file beside the snapshot, syncs it and removes it. Syncing the manifest again would not do, as that is its second sync. `syncfs` would wait for every other writer of the file system.
+**Fix.** After the rename, a save makes an empty file in the snapshot, syncs it and removes it. At first that lay beside the snapshot, where a kill left a file that passed for a partial save, as `save_is_killed_at_each_file_operation` showed. Syncing the manifest again would not do, as that is its second sync. `syncfs` would wait for every other writer of the file system.
 
 **Cost.** One more sync for each save.
 

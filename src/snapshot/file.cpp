@@ -196,7 +196,8 @@ void File::fail(std::string_view action) const {
 
 // Lustre commits nothing for the sync of a directory, and names only at a file's first sync. That
 // of a new file commits the earlier changes too.
-void sync_name(const std::filesystem::path& path, const std::filesystem::path& spare) {
+void sync_name(const std::filesystem::path& path) {
+  const std::filesystem::path spare = path / "syncing";
   try {
     File(path.parent_path(), File::Mode::kRead).sync_and_close();
     File file(spare, File::Mode::kCreate);

@@ -101,8 +101,8 @@ class File {
   std::optional<std::chrono::steady_clock::duration> half_step_took_;
 };
 
-// Makes the name of `path` durable, also in a directory that may not be read. For a moment that
-// takes the unused name `spare`, which is beside it.
-void sync_name(const std::filesystem::path& path, const std::filesystem::path& spare);
+// Makes the name of the directory `path` durable, also if its parent may not be read. For a moment
+// that puts an empty file in it.
+void sync_name(const std::filesystem::path& path);
 
 }  // namespace holdfast::core
