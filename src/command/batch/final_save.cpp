@@ -10,6 +10,7 @@
 #include "command/batch/slurm.h"
 #include "command/batch/unsaved_writes.h"
 #include "command/launcher/job_view.h"
+#include "node/directory/launcher_marks.h"
 #include "protocol/membership/view/seating.h"
 
 namespace holdfast::tools {
@@ -35,20 +36,28 @@ constexpr core::Duration kLookAtHolds = 50ms;
 
 std::string flag_of_turn(uint32_t turn) { return fmt::format("saver.{}", turn); }
 
-// One try. It waits, so it has a thread and a record of the launch's stores to itself.
+// One try. It waits, so it has a thread to itself.
 class SaversTurn {
  public:
-  SaversTurn(const Noticeboard& board, const Orders& orders, Roster roster, std::stop_token stop)
-      : board_(board), orders_(orders), roster_(std::move(roster)), stop_(std::move(stop)) {}
+  SaversTurn(const Noticeboard& board, const Orders& orders, const OwnStores& own, Roster roster,
+             std::stop_token stop)
+      : board_(board),
+        orders_(orders),
+        own_(own),
+        roster_(std::move(roster)),
+        stop_(std::move(stop)) {}
 
   void take(uint32_t turn, FinalSave::Handlers handlers) {
-    if (!board_.is_raised(Noticeboard::kSaving)) std::ignore = board_.raise(Noticeboard::kSaving);
+    if (!orders_.is_under_slurm()) std::ignore = board_.raise(Noticeboard::kSaving);
     const std::jthread beat([this](const std::stop_token& done) {
       for (; !done.stop_requested(); std::this_thread::sleep_for(kSaversBeat))
         board_.touch(Noticeboard::kSaving);
     });
-    // On the side, as it may wait for the file system.
-    const std::jthread tell([this] { board_.announce("saving the job as it ends"); });
+    // On the side, as these may wait for the file system.
+    const std::jthread tell([this] {
+      core::note_ending(orders_.exit.notes);
+      board_.announce("saving the job as it ends");
+    });
     bool is_saved = false;
     Clock::time_point began = Clock::now();
     try {
@@ -205,9 +214,9 @@ class SaversTurn {
 
   const Noticeboard& board_;
   const Orders& orders_;
+  const OwnStores& own_;
   const Roster roster_;
   const std::stop_token stop_;
-  const OwnStores own_{board_.job_directory(), orders_.earlier_launch, orders_.turn};
 };
 
 }  // namespace
@@ -241,14 +250,18 @@ bool SaveWatch::is_under_way() {
 bool has_final_save_begun(const Noticeboard& board) { return board.is_raised(flag_of_turn(0)); }
 
 bool FinalSave::follow(const Roster* roster, Handlers handlers) {
-  watch_.look();
+  // The first turn is claimed before any look, as those take time.
+  if (roster == nullptr || next_turn_ > 0) {
+    if (board_.is_raised(Noticeboard::kSaveEnded)) return false;
+    watch_.look();
+  }
   const bool is_due = next_turn_ == 0 || watch_.has_been_silent_for(kSaverIsLostAfter);
   if (roster != nullptr && is_due && next_turn_ < kMostTurns) {
     const uint32_t turn = next_turn_++;
     // In a directory with no room, it is better that several save than none.
     if (board_.raise(flag_of_turn(turn)) || !board_.is_raised(flag_of_turn(turn))) {
-      saver_ = std::jthread([this, turn, handlers, own = *roster](const std::stop_token& stop) {
-        SaversTurn(board_, orders_, own, stop).take(turn, handlers);
+      saver_ = std::jthread([this, turn, handlers, slots = *roster](const std::stop_token& stop) {
+        SaversTurn(board_, orders_, own_, slots, stop).take(turn, handlers);
       });
     }
     watch_.start_over();

@@ -76,8 +76,10 @@ class NodeTask {
   void take_sigterm();
   [[nodiscard]] std::optional<JobStatus> ask_slurm() const;
   std::optional<JobStatus> ask_slurm_in_hold();
+  bool look_for_save(bool is_holding, bool are_flags_due);
   void look_for_end();
   [[nodiscard]] bool are_most_hosts_ending() const;
+  void save_if_most_ranks_end();
   bool follow_final_save();
   void confirm_hold();
   [[nodiscard]] bool may_script_yet_save() const;
@@ -112,7 +114,7 @@ class NodeTask {
   std::set<uint32_t> confirmed_;  // The ranks whose Noticeboard::held_flag it has raised.
   std::optional<Roster> roster_;
   std::optional<Supervisor> supervisor_;
-  FinalSave final_save_{board_, orders_};
+  FinalSave final_save_{board_, orders_, own_};
   std::optional<Errand> requeue_;  // Of a job that has lost its script.
   std::list<Child> children_;
   std::list<Child> ended_;  // Ranks, which run again if the store goes back to a snapshot.
@@ -138,6 +140,7 @@ class NodeTask {
   bool is_terminated_ =
       false;                  // The job is ending, or without a controller perhaps only this node.
   bool is_save_due_ = false;  // See final_save.h.
+  bool is_doomed_ = false;    // It has raised its Noticeboard::ending_flag.
   std::string last_error_;
 };
 
