@@ -43,7 +43,8 @@ class ThinStripe : public testing::Test {
 
   // These two go by the fragments that keepers really have.
   bool keeps_odds() {
-    return !job.head().rows.empty() && find_block_outside_odds(job.cluster).empty();
+    return !job.head().rows.empty() && is_readable(job.cluster, job.head()) &&
+           find_block_outside_odds(job.cluster).empty();
   }
   size_t spare_rows() { return job.stripes()[job.head().name] - job.head().data_rows; }
 

@@ -509,6 +509,11 @@ void Origin::on_answered(uint64_t number, Pending& pending, Reply&& reply) {
     gate_.on_read(pending.permit, pending.key_kind, outcome.value.size());
   }
   if (op == Op::kWait && outcome.status == Status::kTimeout) return on_not_yet(number, pending);
+  // The write's block lacks fragments for now. Only this settle can ever resolve its ticket.
+  if (outcome.status == Status::kUnknown && pending.is_reported && !pending.call.author) {
+    pending.retry_at = kNever;
+    return retry_by(pending, context_.now + kResendBackstop);
+  }
   restate_if_never_done(op, outcome);
   // A new primary cancels a commit for want of its upload, which is no reason to end the call.
   const bool goes_on =

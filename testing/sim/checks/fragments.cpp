@@ -287,7 +287,9 @@ void FragmentRules::on_views_lost() {
 
 // A benched holder may have heads that the players had replaced, and so had rightly dropped.
 void FragmentRules::on_old_values(RangeId range) {
+  const Members players = players_of(cluster_, range);
   for (const Member holder : cluster_.view().range(range).list()) {
+    if (std::ranges::count(players, holder) > 0) continue;
     const Process* process = cluster_.find(holder);
     const Replica* replica = process != nullptr ? process->peer().replica(range) : nullptr;
     if (replica == nullptr) continue;

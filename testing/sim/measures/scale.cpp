@@ -341,7 +341,9 @@ class ScaleRun {
 
   void verify_fragments() {
     for (RangeId range; range.value < size_; range = range.next()) {
-      if (!lost_blocks(cluster_, range).empty()) throw Violation("durability", "a block is lost");
+      const auto is_short = [&](const auto& each) { return !is_readable(cluster_, each.second); };
+      if (std::ranges::any_of(latest_heads(cluster_, range), is_short))
+        throw Violation("durability", "a block is lost");
     }
     if (const std::string unsafe = find_unsafe_block(cluster_); !unsafe.empty()) {
       throw Violation("full copies", unsafe);
