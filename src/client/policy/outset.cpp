@@ -133,19 +133,20 @@ std::string resume_or_heir(const RankOptions& options) {
 
 // Whether that store is there to say what becomes of its data.
 bool still_answers(const Tenant& tenant, const RankOptions& options) {
+  if (options.system_job.supersedes(tenant.batch_job)) return false;
   const std::string directory = where_to_ask(options.series.directory, tenant);
-  return !options.system_job.supersedes(tenant.batch_job) &&
-         !is_same_place(directory, options.config.dir) && job_answers(directory);
+  return !is_same_place(directory, options.config.dir) && job_answers(directory);
 }
 
 // The unsaved stores of the series that have opened. Each puts its record in its claim then.
-std::vector<Tenant> tenants_with_writes(const fs::path& series) {
+std::vector<Tenant> tenants_with_writes(const fs::path& series, const BatchJob& job) {
   std::vector<Tenant> tenants = unsaved_tenants(series);
   std::erase_if(tenants, [&](const Tenant& tenant) {
     if (has_unsaved_forerunner(series / tenant.claim)) return false;
     try {
       const std::optional<JobRecord> claimed = Directory(series / tenant.claim).read_job();
       if (!claimed) return !has_any_snapshot(series, tenant.claim);
+      if (job.supersedes(tenant.batch_job)) return false;  // Its directory may hang.
       const std::optional<JobRecord> own = Directory(tenant.directory).read_job();
       return own && own->secret == claimed->secret && own->has_failed_to_restore();
     } catch (const StartError&) {
@@ -170,6 +171,18 @@ bool may_go_back(const RankOptions& options) { return options.series.every > Dur
 void refuse_if_job_is_ending(const RankOptions& options) {
   if (options.launch_notes.empty() || !has_noted_ending(options.launch_notes)) return;
   throw SnapshotError("the job is being ended, so a store that opened now would not be saved");
+}
+
+// `launch` has put a requeue's snapshot in the place of the user's HOLDFAST_RESTORE.
+std::string as_the_user_told(const RankOptions& options) {
+  const std::optional<RunningLaunch> launch = LauncherMarks(options.config.dir).running_launch();
+  const std::string told = launch && launch->is_chained
+                               ? options.series.directory
+                               : of_own_job(process_environment)(kUsersRestoreVariable);
+  std::error_code ignored;
+  if (!fs::is_directory(told, ignored)) return told;
+  if (const auto newest = newest_of_all(told, options.config.log)) return *newest;
+  return is_same_place(told, options.series.directory) ? "" : told;
 }
 
 // Not only in the log, as that is off by default.
@@ -271,7 +284,7 @@ Outset OutsetChooser::choose(const OutsetQuestion& question) const {
     if (error) throw SnapshotError("create HOLDFAST_SNAPSHOT_DIR", series.directory, error);
     if (dead && takes_place_of(*dead)) refuse_to_hide_successor(options_, *dead);
     // The claim that follows removes the evidence, and a second try must find it too.
-    unsaved = tenants_with_writes(series.directory);
+    unsaved = tenants_with_writes(series.directory, options_.system_job);
     if (carries_series_on(dead) && !may_go_back(options_) &&
         !std::ranges::all_of(unsaved,
                              [&](const auto& each) { return still_answers(each, options_); }))
@@ -362,13 +375,9 @@ RestoreSource OutsetChooser::choose_source(const std::optional<DeadJob>& dead) c
     refuse_to_hide_later_job(options_, own);
     return {.path = std::move(own), .reason = Reason::kRequeued};
   }
-  // A later one that names nothing carries on from the one before it, if stores save themselves.
-  if (!resume.empty() && options_.restore == resume) {
-    if (std::string own = newest_own(); !own.empty()) {
-      return {.path = std::move(own), .reason = Reason::kRequeued};
-    }
-    if (!options_.series.saves_itself()) return {};
-  }
+  // A later one that names nothing gets what the user had set, as it would in any other run.
+  if (!resume.empty() && options_.restore == resume)
+    return {.path = as_the_user_told(options_), .reason = Reason::kRequeued};
   return {.path = as_told()};
 }
 

@@ -27,7 +27,12 @@ def scenario(place):
     if not CONTROL:
         outage.begin("hangs")
     command = [*outage.prefix, *first_run, "SLURM_RESTART_COUNT=1", *place.python(RESUME)]
-    ranks = place.ranks(SIZE, command, dir=place.root + "/second", **place.saving(timeout=TIMEOUT))
+    ranks = place.ranks(
+        SIZE,
+        command,
+        dir=place.root + "/second",
+        **place.saving(timeout=TIMEOUT, snapshot_every=1800),
+    )
     until(lambda: "RESUMED" in ranks[1].output(), "the requeued job")
     try:
         code = ranks[0].wait(TIMEOUT + 10)
