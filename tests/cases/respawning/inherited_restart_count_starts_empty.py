@@ -21,11 +21,12 @@ with holdfast.open(retry_for=30) as store:
     while not again: time.sleep(0.05)
 """
 output = play(
-    f"""{"" if CONTROL else "SLURM_RESTART_COUNT=1"} sbatch --nodes=3 second.sbatch
+    f"""export HOLDFAST_SNAPSHOT_EVERY=1800
+    {"" if CONTROL else "SLURM_RESTART_COUNT=1"} sbatch --nodes=3 second.sbatch
     await test -e second; holdfast snapshot --dir run.*; touch saved
-    scontrol requeue 1; release_requeued; await grep -q AGAIN slurm-1.out""",
+    requeue_unsaved; release_requeued; await grep -q AGAIN slurm-1.out""",
     {"second.sbatch": SECOND, "model.py": MODEL},
-    ["KillWait=10"],
+    ["KillWait=1"],
     timeout=60,
 )
 print(output)

@@ -30,7 +30,9 @@ def scenario(place):
     first = place.rank(0, 1, place.python(FIRST), **place.saving())
     until(lambda: place.has("up"), "the first job")
     assert place.tool("snapshot")[0] == 0
-    driver = place.start(place.python(f"CONTROL = {CONTROL}" + DRIVER), **place.saving())
+    driver = place.start(
+        place.python(f"CONTROL = {CONTROL}" + DRIVER), **place.saving(snapshot_every=1800)
+    )
     until(lambda: place.has("attached"), "the guest")
     os.kill(first.pid, signal.SIGKILL), first.wait()
     place.touch("killed")

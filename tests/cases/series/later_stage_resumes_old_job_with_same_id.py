@@ -26,17 +26,18 @@ for stage in "${@:2}"; do holdfast launch --requeue --stage $stage $PYTHON $1/mo
 
 def job(folder, stages, then):
     return play(
-        f"""here=$PWD; cd {folder}; sbatch -o $here/slurm-1.out $here/stages.sbatch $here {stages}
+        f"""export HOLDFAST_SNAPSHOT_EVERY=1800
+    here=$PWD; cd {folder}; sbatch -o $here/slurm-1.out $here/stages.sbatch $here {stages}
         await test -e {stages.split()[0]}-0; holdfast snapshot --dir holdfast-1; {then}; cd $here""",
         {"model.py": MODEL, "stages.sbatch": SCRIPT},
-        ["KillWait=10"],
+        ["KillWait=1"],
         timeout=60,
     )
 
 
 with tempfile.TemporaryDirectory() as one, tempfile.TemporaryDirectory() as other:
     job(one, "old", "scancel 1")
-    output = job(other if CONTROL else one, "spinup main", "scontrol requeue 1; release_requeued")
+    output = job(other if CONTROL else one, "spinup main", "requeue_unsaved; release_requeued")
 print(output)
 if "spinup in run 1 finds b'spinup'" not in output or "main in run 1 finds" not in output:
     give_up("the second job did not resume")

@@ -17,10 +17,11 @@ with holdfast.open(retry_for=30) as store:
     if store.rank == 0: print("RESUMED with", "state" in store, flush=True); open("done", "w").close()
 """
 output = play(
-    """sbatch --nodes=3 job.sbatch --requeue $PYTHON model.py; await test -e half; holdfast snapshot --dir holdfast-1
-    scontrol requeue 1; release_requeued; await test -e done; await job_has_ended""",
+    """export HOLDFAST_SNAPSHOT_EVERY=1800
+    sbatch --nodes=3 job.sbatch --requeue $PYTHON model.py; await test -e half; holdfast snapshot --dir holdfast-1
+    requeue_unsaved; release_requeued; await test -e done; await job_has_ended""",
     {"model.py": MODEL},
-    ["KillWait=10"],
+    ["KillWait=1"],
     timeout=90,
 )
 print(output)

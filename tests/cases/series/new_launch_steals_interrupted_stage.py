@@ -25,10 +25,11 @@ fi
 HOLDFAST_SNAPSHOT_DIR=$PWD/saved holdfast launch --requeue "$PYTHON" model.py
 """
 output = play(
-    """sbatch --nodes=3 two.sbatch; await test -e model-0; holdfast snapshot --dir holdfast-1
-    scontrol requeue 1; release_requeued; await test -e model-1; await job_has_ended; ls saved""",
+    """export HOLDFAST_SNAPSHOT_EVERY=1800
+    sbatch --nodes=3 two.sbatch; await test -e model-0; holdfast snapshot --dir holdfast-1
+    requeue_unsaved; release_requeued; await test -e model-1; await job_has_ended; ls saved""",
     {"two.sbatch": SCRIPT, "model.py": PROGRAM, "check.py": PROGRAM},
-    ["KillWait=10"],
+    ["KillWait=1"],
     timeout=90,
 )
 print(output)

@@ -27,10 +27,11 @@ for case in first model third; do
 done
 """
 output = play(
-    """sbatch --nodes=3 two.sbatch; await test -e model-0; holdfast snapshot --dir holdfast-1
-    scontrol requeue 1; release_requeued; await test -e model-1; await job_has_ended""",
+    """export HOLDFAST_SNAPSHOT_EVERY=1800
+    sbatch --nodes=3 two.sbatch; await test -e model-0; holdfast snapshot --dir holdfast-1
+    requeue_unsaved; release_requeued; await test -e model-1; await job_has_ended""",
     {"two.sbatch": SCRIPT, "model.py": PROGRAM, "first.py": PROGRAM, "third.py": PROGRAM},
-    ["KillWait=10"],
+    ["KillWait=1"],
     timeout=90,
 )
 print(output)

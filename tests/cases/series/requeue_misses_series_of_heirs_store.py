@@ -26,11 +26,12 @@ SCRIPT = """#!/bin/bash
 exec holdfast launch --requeue bash model.sh
 """
 output = play(
-    """sbatch --nodes=6 job.sbatch; await test -e run-0
+    """export HOLDFAST_SNAPSHOT_EVERY=1800
+    sbatch --nodes=6 job.sbatch; await test -e run-0
     holdfast snapshot --dir holdfast-1
-    scontrol requeue 1; release_requeued; await test -e run-1""",
+    requeue_unsaved; release_requeued; await test -e run-1""",
     {"job.sbatch": SCRIPT, "model.py": MODEL, "model.sh": WRAPPER},
-    ["KillWait=10"],
+    ["KillWait=1"],
 )
 print(output)
 if "after 1 requeues" not in output:

@@ -24,13 +24,14 @@ SCRIPT = """#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
 exec holdfast launch --requeue "$PYTHON" model.py
 """
-REQUEUE = "scontrol requeue 1; release_requeued; await test -e run-1"
+REQUEUE = "requeue_unsaved; release_requeued; await test -e run-1"
 output = play(
-    f"""sbatch --nodes=3 job.sbatch; await test -e run-0; holdfast snapshot --dir holdfast-1
+    f"""export HOLDFAST_SNAPSHOT_EVERY=1800
+    sbatch --nodes=3 job.sbatch; await test -e run-0; holdfast snapshot --dir holdfast-1
     {"" if CONTROL else REQUEUE}
     touch go""",
     {"job.sbatch": SCRIPT, "model.py": MODEL},
-    ["KillWait=10"],
+    ["KillWait=1"],
 )
 print(output)
 if "the model starts from" not in output:

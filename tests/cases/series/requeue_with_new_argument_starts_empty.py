@@ -23,10 +23,11 @@ export HOLDFAST_DIR=$run/job
 exec holdfast launch --requeue "$PYTHON" model.py {"" if CONTROL else "--output $run"}
 """
 output = play(
-    """sbatch --nodes=3 my.sbatch; await test -e ready-0; holdfast snapshot --dir run-0/job
-    scontrol requeue 1; release_requeued; await test -e ready-1""",
+    """export HOLDFAST_SNAPSHOT_EVERY=1800
+    sbatch --nodes=3 my.sbatch; await test -e ready-0; holdfast snapshot --dir run-0/job
+    requeue_unsaved; release_requeued; await test -e ready-1""",
     {"my.sbatch": SCRIPT, "model.py": MODEL},
-    ["KillWait=10"],
+    ["KillWait=1"],
     timeout=60,
 )
 print(output)

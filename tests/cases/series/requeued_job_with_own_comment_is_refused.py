@@ -9,12 +9,13 @@ from slow_last_save import RANK
 from slurm import CONTROL, give_up, play, verdict
 
 output = play(
-    f"""{"sbatch" if CONTROL else "HOLDFAST_SUBMISSION=$RANDOM sbatch --comment=ocean"} --nodes=4 job.sbatch --requeue "$PYTHON" rank.py
+    f"""export HOLDFAST_SNAPSHOT_EVERY=1800
+    {"sbatch" if CONTROL else "HOLDFAST_SUBMISSION=$RANDOM sbatch --comment=ocean"} --nodes=4 job.sbatch --requeue "$PYTHON" rank.py
     await test -e ready; export HOLDFAST_DIR=holdfast-1
     holdfast put state kept && holdfast snapshot && echo SAVED
-    scontrol requeue 1; release_requeued""",
+    requeue_unsaved; release_requeued""",
     {"rank.py": RANK},
-    ["KillWait=10"],
+    ["KillWait=1"],
 )
 print(output)
 if "SAVED" not in output:

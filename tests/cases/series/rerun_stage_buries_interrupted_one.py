@@ -23,10 +23,11 @@ holdfast launch --stage load "$PYTHON" model.py load
 HOLDFAST_RESTORE=$PWD/saved holdfast launch --stage forecast --requeue "$PYTHON" model.py forecast
 """
 output = play(
-    """sbatch --nodes=5 two.sbatch; await test -e forecast-0; holdfast snapshot --dir holdfast-1
-    await grep -q 'RUN 0 forecast' slurm-1.out; scontrol requeue 1; release_requeued""",
+    """export HOLDFAST_SNAPSHOT_EVERY=1800
+    sbatch --nodes=5 two.sbatch; await test -e forecast-0; holdfast snapshot --dir holdfast-1
+    await grep -q 'RUN 0 forecast' slurm-1.out; requeue_unsaved; release_requeued""",
     {"two.sbatch": SCRIPT, "model.py": MODEL},
-    ["KillWait=10"],
+    ["KillWait=1"],
 )
 print(output)
 if "RUN 0 forecast finds ['load']" not in output or "RUN 1 forecast finds" not in output:

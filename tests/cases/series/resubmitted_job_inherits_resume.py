@@ -22,14 +22,15 @@ with holdfast.open(retry_for=30) as store:
         open("done", "w").close()
 """
 REQUEUE = (
-    "await test -e half; holdfast snapshot --dir holdfast-1; scontrol requeue 1; release_requeued"
+    "await test -e half; holdfast snapshot --dir holdfast-1; requeue_unsaved; release_requeued"
 )
 output = play(
-    f"""export HOLDFAST_SNAPSHOT_DIR=$PWD/saved HOLDFAST_RESTORE=$PWD/saved
+    f"""export HOLDFAST_SNAPSHOT_EVERY=1800
+    export HOLDFAST_SNAPSHOT_DIR=$PWD/saved HOLDFAST_RESTORE=$PWD/saved
     sbatch --nodes=3 job.sbatch --requeue $PYTHON model.py; {"" if CONTROL else REQUEUE}
     await test -e done""",
     {"model.py": MODEL},
-    ["KillWait=10"],
+    ["KillWait=1"],
     timeout=90,
 )
 print(output)

@@ -29,10 +29,11 @@ HOLDFAST_SNAPSHOT_DIR=$PWD/run-$run holdfast launch --requeue --stage inputs "$P
 HOLDFAST_SNAPSHOT_DIR=$PWD/saved holdfast launch --requeue "$PYTHON" both.py model
 """
 output = play(
-    """sbatch --nodes=3 two.sbatch; await test -e model-0; holdfast snapshot --dir holdfast-1
-    scontrol requeue 1; release_requeued; await test -e model-1; await job_has_ended""",
+    """export HOLDFAST_SNAPSHOT_EVERY=1800
+    sbatch --nodes=3 two.sbatch; await test -e model-0; holdfast snapshot --dir holdfast-1
+    requeue_unsaved; release_requeued; await test -e model-1; await job_has_ended""",
     {"two.sbatch": SCRIPT, "both.py": PROGRAM},
-    ["KillWait=10"],
+    ["KillWait=1"],
     timeout=90,
 )
 print(output)

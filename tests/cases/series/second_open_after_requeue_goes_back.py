@@ -21,12 +21,13 @@ SCRIPT = """#!/bin/bash
 export HOLDFAST_SNAPSHOT_DIR=$PWD/saved HOLDFAST_RESTORE=$PWD/saved
 exec holdfast launch --requeue "$PYTHON" model.py
 """
-REQUEUE = "scontrol requeue 1; release_requeued; await test -e ready-1"
+REQUEUE = "requeue_unsaved; release_requeued; await test -e ready-1"
 output = play(
-    f"""sbatch --nodes=3 my.sbatch; await test -e ready-0; holdfast snapshot --dir holdfast-1
+    f"""export HOLDFAST_SNAPSHOT_EVERY=1800
+    sbatch --nodes=3 my.sbatch; await test -e ready-0; holdfast snapshot --dir holdfast-1
     {"touch go" if CONTROL else REQUEUE}""",
     {"my.sbatch": SCRIPT, "model.py": MODEL},
-    ["KillWait=10"],
+    ["KillWait=1"],
     timeout=60,
 )
 print(output)

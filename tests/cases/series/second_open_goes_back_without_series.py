@@ -20,14 +20,15 @@ for phase in range(2):
 """
 SCRIPT = """#!/bin/bash
 #SBATCH --no-kill --requeue --open-mode=append
-exec holdfast launch --requeue "$PYTHON" model.py
+export HOLDFAST_SNAPSHOT_EVERY=1800  # As consent only. The stores must not save themselves.
+exec holdfast launch --requeue env -u HOLDFAST_SNAPSHOT_EVERY -u HOLDFAST_SNAPSHOT_DIR "$PYTHON" model.py
 """
-REQUEUE = "scontrol requeue 1; release_requeued; await test -e ready-1"
+REQUEUE = "requeue_unsaved; release_requeued; await test -e ready-1"
 output = play(
     f"""sbatch --nodes=3 my.sbatch; await test -e ready-0; holdfast snapshot --dir holdfast-1
     {"touch go" if CONTROL else REQUEUE}""",
     {"my.sbatch": SCRIPT, "model.py": MODEL},
-    ["KillWait=10"],
+    ["KillWait=1"],
     timeout=60,
 )
 print(output)

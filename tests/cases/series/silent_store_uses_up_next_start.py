@@ -19,7 +19,7 @@ def scenario(place):
     until(lambda: all("OPEN" in rank.output() for rank in first), "the first job")
     for rank in first:
         rank.send_signal(signal.SIGKILL if CONTROL else signal.SIGSTOP)
-    ranks = place.ranks(3, place.python(JOB), **place.saving(timeout=5))
+    ranks = place.ranks(3, place.python(JOB), **place.saving(timeout=5, snapshot_every=1800))
     return any([rank.wait(30) for rank in ranks]) and ranks[0].output().splitlines()[-1]
 
 

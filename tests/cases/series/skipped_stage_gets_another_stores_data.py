@@ -29,11 +29,12 @@ for stage in land ocean; do
 done
 """
 output = play(
-    """sbatch --nodes=3 two.sbatch; await test -e ocean-0; holdfast snapshot --dir ocean/job
-    scontrol requeue 1; release_requeued; await test -e ocean-1; await job_has_ended
+    """export HOLDFAST_SNAPSHOT_EVERY=1800
+    sbatch --nodes=3 two.sbatch; await test -e ocean-0; holdfast snapshot --dir ocean/job
+    requeue_unsaved; release_requeued; await test -e ocean-1; await job_has_ended
     "$PYTHON" -c "import holdfast; print('SERIES has', holdfast.open_snapshot('ocean/saved').get('state').value)" """,
     {"two.sbatch": SCRIPT, "model.py": MODEL},
-    ["KillWait=10"],
+    ["KillWait=1"],
 )
 print(output)
 if "RUN 1 STAGE ocean finds" not in output:
