@@ -140,7 +140,7 @@ def _let_handlers_repeat_rounds() -> None:
 
     def repeating(agent: Any, workers: Any) -> None:
         if isinstance(handler := workers.spec.rdzv_handler, _Handler):
-            handler.form_round(lambda: plain(agent, workers))
+            handler.form_round(functools.partial(plain, agent, workers))
         else:
             plain(agent, workers)
 
