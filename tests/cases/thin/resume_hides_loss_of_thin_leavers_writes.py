@@ -43,5 +43,6 @@ code, out, said = run("after")
 is_told = code == 1 and "may lack the last writes of 1 thin rank" in said
 if not is_told and (code, out) != (0, "written again\n"):
     verdict(f"with the write lost, the job ended with {code}: {said}")
+print("the loss was reported" if is_told else "the rank ran again, so there was no loss to report")
 code, _, said = run("before")
 verdict(f"with the write saved, the job ended with {code}: {said}" if code != 0 else None)
