@@ -1,11 +1,11 @@
 # When five of 16 nodes lose power, one every 3 s, most coded blocks are lost, though whole copies would survive
 
-Rank: 3. Status: open. Tests: `cases.noise.rolling_loss_takes_coded_blocks`.
+Rank: 1. Status: open. Tests: `cases.noise.rolling_loss_takes_coded_blocks`.
 
 **Found by** a model testing freezes and repair, at 3d83c52e.
 
 **How it showed.** On links of 100 Mbit/s, 280 of 420 blocks were gone, and no small key. With four whole copies nothing was lost.
-This is beyond the promises, and the loss is reported. It is a missed goal, filed under the lowest rank.
+This is beyond the promises, and the loss is reported. No cure was tried: 31% of the nodes die, and the links cannot carry the rewrites in time.
 
 **Cause**, read. `Rewrites::need_of` awaits silent keepers for 30 s, until two more crashes could lose a block. So the links idle until the third death.
 The rewrites then need several times the lost bytes ([bug 3764](3764-lost-chassis-moves-all-blocks.md)), and the fifth death comes before they end.
