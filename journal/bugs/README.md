@@ -13,6 +13,15 @@ Numbers are not consecutive. All testers were models.
 
 | Bug | Rank | What went wrong |
 |---|---|---|
+| [260](260-one-death-costs-last-snapshot.md) | 1 | Once ranks had left, one death cost the job its last snapshot, though others held every key |
+| [3765](3765-rolling-loss-takes-coded-blocks.md) | 1 | When five of 16 nodes lose power, one every 3 s, most coded blocks are lost, though whole copies would survive |
+| [3900](3900-two-crashes-beside-needed-leaver.md) | 1 | Two crashes cost a job all its data, though the leaver that writes needed had every key |
+| [4160](4160-absent-rank-0-makes-restarts-start-empty.md) | 1 | A rank 0 that its heir had started the job without made the restarts start empty |
+| [4522](4522-resume-hides-loss-of-thin-leavers-writes.md) | 1 | A launcher exits with 0, though a resume has lost the writes of a thin rank that had left |
+| [4600](4600-woken-rank-0-launches-on-what-it-knew.md) | 1 | A rank 0 that woke in its start launched an empty store on what it knew before |
+| [5116](5116-warning-ends-ranks-unsaved.md) | 1 | Ranks with no handler died of a warning SIGTERM, unsaved |
+| [5121](5121-lifted-seal-passes-for-complete.md) | 1 | A snapshot whose seal had been lifted passed for one with every write |
+| [5126](5126-run-forgives-leaver-killed-after-close.md) | 1 | `run` exited with 0 for a rank that had left, and was killed after the store had closed |
 | [49](049-cut-off-rank-misses-end.md) | 2 | With a rendezvous, a rank that was cut off while the job closed waited until it was killed |
 | [114](114-far-above-capacity.md) | 2 | Far above a job's capacity, calls take 3 to 11 s and keys stall for over 40 s |
 | [425](425-death-during-open.md) | 2 | A node that died during `open` failed the whole start |
@@ -52,6 +61,8 @@ Numbers are not consecutive. All testers were models.
 | [4542](4542-delay-keeps-blocks-unsafe.md) | 2 | A delay that repair has not caused keeps blocks unsafe for many minutes |
 | [4620](4620-chain-keeps-to-its-detour.md) | 2 | Large puts failed for good if a cut between two followers had a detour already |
 | [5007](5007-critical-repair-keeps-to-no-budget.md) | 2 | Critical rewrites and urgent copies keep to no budget, so their storm could fill the uplinks |
+| [5220](5220-flux-queue-holds-up-restarts.md) | 2 | Under Flux, a start that waited in the queue held up all later ones for good |
+| [5225](5225-script-without-file-system-never-ends.md) | 2 | A script whose host has lost the file system never ends |
 | [5700](5700-blocks-queue-at-weak-machine.md) | 2 | Puts of blocks wait for over 30 s at a weak machine that is not suspended |
 | [5703](5703-patient-puts-of-many-guests-starve.md) | 2 | With `retry_for`, some of a busy rank's guests never store their block |
 | [5704](5704-puts-of-many-guests-collapse.md) | 2 | When a rank's guests put more blocks than it has room for, goodput collapses |
@@ -85,13 +96,15 @@ Numbers are not consecutive. All testers were models.
 | [3020](3020-opening-a-ledger-writes-many-keys.md) | 3 | Opening a ledger writes 17 to 1,025 keys, where one was promised |
 | [3061](3061-large-gets-wait-after-overload.md) | 3 | Two seconds after an overload, a rank lets large gets out too slowly |
 | [3440](3440-slow-keeper-closes-coders-window.md) | 3 | One keeper on a slow link makes a healthy rank's put of a block fail now and then |
-| [3765](3765-rolling-loss-takes-coded-blocks.md) | 3 | When five of 16 nodes lose power, one every 3 s, most coded blocks are lost, though whole copies would survive |
 | [3922](3922-mended-link-stays-unused-behind-slow-hop.md) | 3 | A mended link stays unused if its hop is no longer quick, and a range then stays out of place |
 | [4040](4040-four-tests-pass-by-their-seed.md) | 3 | Four simulated tests of blocks fail with a quarter to half of all seeds |
 | [4300](4300-burst-takes-a-third-longer-than-its-links.md) | 3 | A burst on full links takes 1.3 times what they need, or more |
 | [4482](4482-array-does-not-fit-a-limit-that-has-room.md) | 3 | An array is refused by a prefix that has room for it |
 | [4680](4680-kept-out-node-counts-as-silent.md) | 3 | `launch` replaces a node that runs and answers, as the store keeps it out |
+| [5117](5117-run-overlooks-failure-between-stores.md) | 3 | Under `run`, a rank that fails between two stores leaves the others waiting |
+| [5118](5118-run-leaves-ranks-under-timeout.md) | 3 | Ctrl-C of `run` misses ranks that a script starts under `timeout` |
 | [5413](5413-thin-leaver-is-not-run-again.md) | 3 | After a resume, a thin rank that had ended is not run again |
+| [5422](5422-calls-fail-while-all-storers-of-node-pause.md) | 3 | A thin rank's calls fail for seconds when all storers of its node pause |
 | [5702](5702-many-calling-threads-suspend-their-node.md) | 3 | A healthy node is suspended as slow, because its program calls from many threads |
 | [5707](5707-failure-after-network-blip-noticed-late.md) | 3 | A node that falls silent just after a short outage of the switch is noticed seconds late |
 | [5708](5708-lopsided-job-benches-nobody.md) | 3 | In a job whose nodes are mostly in one domain, every small call waits for a late holder |
@@ -316,7 +329,6 @@ Numbers are not consecutive. All testers were models.
 | [238](238-fortran-start-from-components.md) | 1 | Fortran's `get_array` with `start=axes%first` read another section |
 | [239](239-handler-in-ensemble-call.md) | 2 | A Python signal handler hung in a call on the handle whose call it had interrupted |
 | [240](240-unknown-without-ticket.md) | 3 | A write that its caller gave up ended `Unknown` with no ticket |
-| [260](260-one-death-costs-last-snapshot.md) | 1 | Once ranks had left, one death cost the job its last snapshot, though others held every key |
 | [261](261-stage-is-mistaken-after-requeue.md) | 1 | After a requeue, a `launch` resumed from another stage's snapshot, or missed its own |
 | [262](262-second-open-goes-back.md) | 1 | After a requeue, a program's second `open` went back to the old snapshot |
 | [263](263-job-resumes-from-private-store.md) | 1 | After a requeue, the job resumed from the snapshot of a rank's private store |
@@ -1092,7 +1104,6 @@ Numbers are not consecutive. All testers were models.
 | [3860](3860-launch-in-ending-job-hides-lost-store.md) | 1 | A script that trapped SIGTERM made its requeued job start empty, unasked |
 | [3861](3861-retried-launch-passes-over-refusal.md) | 1 | A launch that had refused a broken snapshot started empty when its script tried again |
 | [3862](3862-cleared-folders-hide-lost-store.md) | 1 | A script that deleted the job's folders started empty after a requeue, unasked |
-| [3900](3900-two-crashes-beside-needed-leaver.md) | 1 | Two crashes cost a job all its data, though the leaver that writes needed had every key |
 | [3901](3901-two-crashes-beside-fresh-leavers.md) | 1 | Two nodes of three crash just after the third's ranks have begun to leave, and nothing is saved |
 | [3920](3920-check-misses-block-lost-before-recovery.md) | 3 | The simulator objected to a true `Lost`, just after a recovery |
 | [3921](3921-check-forbids-flag-after-noted-lowering.md) | 3 | The simulator forbade `recover` to ask for its flag after an earlier one had noted a lower floor |
@@ -1110,7 +1121,6 @@ Numbers are not consecutive. All testers were models.
 | [4043](4043-lasting-queue-keeps-blocks-unsafe.md) | 2 | On crowded processors, unsafe blocks waited over 45 s for their rewrite, and a second fault took them |
 | [4100](4100-quick-second-failure-is-judged-at-once.md) | 3 | A member that failed again within a round was judged before its nodes had reported |
 | [4101](4101-operator-is-told-to-open-the-directory.md) | 3 | `status` under another account gave advice that could not help |
-| [4160](4160-absent-rank-0-makes-restarts-start-empty.md) | 1 | A rank 0 that its heir had started the job without made the restarts start empty |
 | [4161](4161-requeue-misses-series-of-heirs-store.md) | 1 | A requeued job started empty if rank 0 had died in `open` |
 | [4162](4162-woken-rank-0-ousts-its-heirs-store.md) | 2 | A rank 0 that woke beside its heir's store took the series from it |
 | [4170](4170-gate-stops-rank-in-a-call.md) | 1 | The gate for SIGTERM stops a rank whose program is in a call |
@@ -1133,10 +1143,8 @@ Numbers are not consecutive. All testers were models.
 | [4502](4502-tensors-change-silently.md) | 1 | A list of two kinds of 8-bit floats was stored as one kind |
 | [4520](4520-suspended-storer-keeps-its-thin-ranks.md) | 2 | Barriers leave out healthy thin ranks while their storer runs but is suspended |
 | [4521](4521-task-fails-though-its-thin-owner-lives.md) | 1 | A task is set aside as crashed though its owner, a thin rank, has only lost its node's storers |
-| [4522](4522-resume-hides-loss-of-thin-leavers-writes.md) | 1 | A launcher exits with 0, though a resume has lost the writes of a thin rank that had left |
 | [4540](4540-busy-processors-keep-blocks-unsafe.md) | 2 | On busy processors, unsafe blocks waited for minutes again |
 | [4541](4541-keys-below-floor-wait-for-budget.md) | 2 | After a restart, keys that refused writes waited for the background budget |
-| [4600](4600-woken-rank-0-launches-on-what-it-knew.md) | 1 | A rank 0 that woke in its start launched an empty store on what it knew before |
 | [4610](4610-late-put-changes-a-repeats-bytes.md) | 1 | A put whose ticket was forgotten replaced the result that its repeat had stored |
 | [4640](4640-guest-stays-with-gateway-that-misses-nobody.md) | 2 | A guest stays for good with a cut-off gateway that misses no heartbeat |
 | [4700](4700-woken-rank-0-discards-later-save.md) | 3 | A rank 0 that woke in its start discards the save that a later store is writing |
@@ -1150,6 +1158,33 @@ Numbers are not consecutive. All testers were models.
 | [5004](5004-more-nodes-give-no-code.md) | 2 | After a lost chassis restarted in one of the others, a planned store was `Full` for good |
 | [5005](5005-hiccups-keep-blocks-unsafe.md) | 2 | A range's blocks were never repaired while its primary had hiccups |
 | [5006](5006-dropped-stripe-after-old-values.md) | 1 | A current head named a stripe that had been dropped |
+| [5008](5008-ticket-of-block-never-settles.md) | 2 | After a pause of its keepers, a put's ticket never settled, and its key stayed unusable for that rank's arrays |
+| [5100](5100-slurm-ends-job-unsaved.md) | 1 | Slurm's time limit, preemption, requeue and `scancel` lost the writes since the last snapshot |
+| [5101](5101-requeue-option-saves-unsealed.md) | 1 | `launch --requeue` saved, and then let the ranks write on until they were killed |
+| [5102](5102-grace-time-kills-ranks.md) | 1 | Ranks died of the SIGTERM that begins a preempted job's grace time |
+| [5103](5103-cancel-saves-nothing.md) | 1 | `launch --cancel` saved nothing, though the manual advised it under Flux |
+| [5104](5104-member-lost-with-node-leaves-store-unsaved.md) | 1 | A member that was given up with its node left the others' work unsaved |
+| [5105](5105-kill-during-resume-strands-job.md) | 2 | A job that was ended while it loaded its snapshot was refused ever after |
+| [5106](5106-first-host-takes-last-writes.md) | 1 | Under PBS or Flux, a job that lost its first host made no emergency save |
+| [5107](5107-savers-node-takes-the-save-along.md) | 1 | If the node that led an emergency save died, no other saved |
+| [5108](5108-end-of-all-sessions-loses-store.md) | 1 | When all hosts got SIGTERM, each ended as if the others went on |
+| [5109](5109-program-named-holdfast-escapes-hold.md) | 1 | A thread of a program whose name begins with `holdfast` could end its rank before the save |
+| [5110](5110-lost-rank-without-spare-passes-for-done.md) | 1 | A job that asked for spares, restarts or requeues exited with 0 without a lost rank's work |
+| [5111](5111-cancel-misses-starting-run.md) | 1 | `--cancel` exited with 0 while a run that was starting went on |
+| [5112](5112-resubmitted-run-is-killed.md) | 2 | A run that `--resubmit` had started in the background was killed |
+| [5113](5113-failed-start-blocks-next-launch.md) | 3 | A launch that failed after starting its agents blocked the job for ten minutes |
+| [5114](5114-moved-time-limit-gets-no-save.md) | 3 | A time limit that PBS or Flux had moved got no save |
+| [5115](5115-qsig-kills-scripts-shell.md) | 1 | `qsig` killed the manual's script, and PBS then killed the job unsaved |
+| [5119](5119-restart-options-counted-as-consent.md) | 1 | `--requeue`, `--respawn` and `HOLDFAST_RESTARTS` let a job go back to older data |
+| [5120](5120-chain-goes-back-unasked.md) | 1 | A chain of jobs without `launch` resumed from an older snapshot without a word |
+| [5122](5122-missing-list-permits-empty-start.md) | 1 | A requeued job whose folders were all gone started empty |
+| [5123](5123-cron-forgets-interrupted-work.md) | 1 | A cron job started afresh if the run after an interrupted one never reached `launch` |
+| [5124](5124-recover-hides-closed-job.md) | 1 | `recover` exited with 0 while it printed that no range serves |
+| [5125](5125-run-kills-wrapped-ranks.md) | 1 | On SIGTERM, `run` killed ranks behind a shell at once, and the last snapshot was lost |
+| [5127](5127-store-in-other-directory-ends-unsaved.md) | 1 | The emergency save missed a store that met outside the launch's directory |
+| [5128](5128-flux-resubmission-ends-with-its-job.md) | 3 | `--resubmit 'flux batch …'` succeeded, and the successor ended with the job |
+| [5129](5129-failed-start-lets-chain-go-back.md) | 1 | A start that failed removed the sign of an unsaved store, and the chain then went back unasked |
+| [5130](5130-store-opened-after-final-save.md) | 1 | A store that opened just after the emergency save was never saved |
 | [5200](5200-signalled-mpiexec-passes-for-done.md) | 1 | Without Slurm, a member whose `mpiexec` was signalled passed for done |
 | [5201](5201-warning-hides-later-crash.md) | 1 | Without Slurm, a member that had handled a warning could crash and pass for done |
 | [5202](5202-one-failed-process-never-restarts-member.md) | 2 | Without Slurm, a member was not restarted while any of its processes ran |
@@ -1170,11 +1205,12 @@ Numbers are not consecutive. All testers were models.
 | [5217](5217-pause-of-first-host-ends-restarts.md) | 2 | Under PBS or Flux, a pause of the first host ended all restarts |
 | [5218](5218-ensemble-outlives-its-dead-store.md) | 2 | An ensemble whose servers had all ended for good never failed |
 | [5219](5219-member-misses-restart-after-move.md) | 2 | A member did not restart if one of its nodes moved while another was lost and then returned |
-| [5220](5220-flux-queue-holds-up-restarts.md) | 2 | Under Flux, a start that waited in the queue held up all later ones for good |
 | [5221](5221-spare-shrinks-every-member.md) | 3 | A host that was listed less often shrank every member |
 | [5222](5222-spare-outside-the-topology.md) | 3 | A spare that the topology file lacked was found useless only when it was needed |
 | [5223](5223-emergency-save-fails-beside-node-without-file-system.md) | 2 | An emergency save was reported as failed if one node had lost the file system |
 | [5224](5224-ensemble-that-cannot-be-saved-never-ends.md) | 2 | An ensemble whose last save kept failing never ended |
+| [5226](5226-mpi-commands-settings-are-dropped.md) | 3 | Settings that the `--mpi` command gave did not reach a member |
+| [5227](5227-members-ignore-sighup.md) | 3 | Without Slurm, members started with SIGHUP ignored |
 | [5300](5300-archived-snapshots-make-job-reuse-numbers.md) | 1 | A job whose snapshots are moved out numbers from 1 again, so a resume takes an older one |
 | [5301](5301-equal-numbers-resume-older-snapshot.md) | 1 | Two snapshots of a series get one number, and the next job resumes from the older |
 | [5302](5302-hung-archive-stops-last-snapshot.md) | 1 | An archive whose file system hangs stops every later save, though the snapshot directory is sound |
@@ -1199,6 +1235,7 @@ Numbers are not consecutive. All testers were models.
 | [5321](5321-copy-hides-newer-snapshot-of-another-store.md) | 1 | In a copy of a series, a job resumes from old data, though the original is refused |
 | [5322](5322-cut-short-copy-revives-retired-ledgers.md) | 1 | A copy of a snapshot that lacks its last file passes for whole, and retired ledgers run again |
 | [5323](5323-snapshot-unpacked-into-series.md) | 1 | A newer snapshot whose files are copied into the series' own folder is passed over |
+| [5324](5324-woken-saver-discards-successors-save.md) | 3 | A saver that wakes from a pause removes its successor's save |
 | [5400](5400-paused-rank-discards-later-steps.md) | 1 | A rank that paused before `resume_all(at_most)` discarded every later checkpoint |
 | [5401](5401-survivors-resume-from-discarded-step.md) | 1 | `resume_all` gave the survivors a step that had been discarded |
 | [5402](5402-cpp-finish-of-view-repeats-last-payload.md) | 1 | `finish` over a lazy list gave every child the last payload |
@@ -1220,6 +1257,7 @@ Numbers are not consecutive. All testers were models.
 | [5419](5419-replaced-process-discards-successors-steps.md) | 1 | A process that was replaced during `resume_alone(at_most)` discarded its successor's steps |
 | [5420](5420-barrier-leaves-out-moved-thin-rank.md) | 3 | One pause on another node made a barrier leave out a healthy thin rank |
 | [5421](5421-crash-of-moved-thin-rank-never-counts.md) | 2 | The crash of a thin rank whose storer was on another host never counted |
+| [5423](5423-thin-leaver-of-other-directory.md) | 1 | `run` exited with 0 after a resume had lost the writes of a thin rank with a directory of its own |
 | [5500](5500-reopened-zarr-group-overwrites-rows.md) | 1 | Appends through a reopened, consolidated Zarr group overwrote each other |
 | [5501](5501-deleted-zarr-array-returns.md) | 1 | An append brought back a deleted Zarr array, with fill values for its rows |
 | [5502](5502-refused-zarr-resize-erases-rows.md) | 1 | A Zarr resize that got `Conflict` had erased rows |
