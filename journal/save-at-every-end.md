@@ -38,8 +38,10 @@ There are three turns at most. A saver that fails quickly passes its turn on, as
 ## What went wrong on the way
 
 - Flags were raised one after another: the requeue's, the save's, the turn's, and the save's again. With a file server that takes 5 s for each, the holds ran out first. `slowly_raised_save_flag_comes_after_hold` caught it. The save's flag is now first, and is not raised twice.
+- Reading flags cost as much. With 1 s for each look, the saver began 4 s later than it had to, and `KillWait` ran out (`slow_look_at_save_flag_ends_hold`). It now claims the first turn before it looks at anything.
+- The check for unsaved stores read an earlier run's directory, which may hang (`requeued_job_hangs_on_earlier_runs_directory`). It no longer does.
 - A job now spends seconds in `COMPLETING`. The test cluster released a requeued job before that had ended, and Slurm then started it in the second in which a node had ended it, and drained that node. The helper now waits.
-- Most cases of requeues had `KillWait=1`, in which a save may or may not fit. Those that mean to lose a store now kill its tasks first. The others have `KillWait=10`.
+- Most cases of requeues had `KillWait=1`, in which a save may or may not fit. We first gave 17 of them `KillWait=10`. That loosened a limit, made their fault milder, and hid [bug 5131](bugs/5131-second-store-after-requeue-inherits-first.md). They now keep their 1 s, and kill the tasks before the requeue.
 - We first took a preemption for one SIGTERM. With `GraceTime` there are two, and the first comes while the job still runs ([bug 5102](bugs/5102-grace-time-kills-ranks.md)).
 
 ## Costs

@@ -1,6 +1,6 @@
 # `--requeue`, `--respawn` and `HOLDFAST_RESTARTS` let a job go back to older data
 
-Rank: 1. Status: fixed. Tests: `cases.launching.save_cut_short_is_hidden_with_requeue_option`, `cases.respawning.ensemble_goes_back_unasked`, `batch.GoingBack.OnlyAPeriodIsConsentAndTheJobSaysWhatIsMissing`, `users.snapshots`.
+Rank: 1. Status: fixed. Tests: `cases.launching.save_cut_short_is_hidden_with_requeue_option`, `cases.respawning.respawned_ensemble_goes_back_unasked`, `batch.GoingBack.OnlyAPeriodIsConsentAndTheJobSaysWhatIsMissing`, `users.snapshots`.
 
 **Found by** a model listing the manual's promises.
 

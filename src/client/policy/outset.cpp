@@ -176,9 +176,9 @@ void refuse_if_job_is_ending(const RankOptions& options) {
 // `launch` has put a requeue's snapshot in the place of the user's HOLDFAST_RESTORE.
 std::string as_the_user_told(const RankOptions& options) {
   const std::optional<RunningLaunch> launch = LauncherMarks(options.config.dir).running_launch();
-  const std::string told = launch && launch->is_chained
-                               ? options.series.directory
-                               : of_own_job(process_environment)(kUsersRestoreVariable);
+  std::string told = launch && launch->is_chained
+                         ? options.series.directory
+                         : of_own_job(process_environment)(kUsersRestoreVariable);
   std::error_code ignored;
   if (!fs::is_directory(told, ignored)) return told;
   if (const auto newest = newest_of_all(told, options.config.log)) return *newest;

@@ -1,6 +1,6 @@
 """All servers of an ensemble die, and it resumes from an older snapshot though nobody asked for that.
 
---respawn asks for restarts, and for no loss. The control has HOLDFAST_SNAPSHOT_EVERY, and must resume.
+`launch` restarts servers without --respawn. The control has HOLDFAST_SNAPSHOT_EVERY, and must resume.
 """
 
 # Needs: slurm.
@@ -14,7 +14,7 @@ echo FINDS $value
 """
 output = play(
     f"""HOLDFAST_SNAPSHOT_DIR=$PWD/saved {"HOLDFAST_SNAPSHOT_EVERY=1800" * CONTROL} \\
-      sbatch --nodes=3 job.sbatch --members 3 --respawn bash member.sh
+      sbatch --nodes=3 job.sbatch --members 3 bash member.sh
     await test -e ready-0 -a -e ready-1 -a -e ready-2; export HOLDFAST_DIR=holdfast-1
     holdfast put state old; holdfast snapshot; holdfast put state new && echo ACKNOWLEDGED
     ours=$(grep -lsxz HOLDFAST_SNAPSHOT_DIR=$PWD/saved /proc/[0-9]*/environ || true)

@@ -3,8 +3,6 @@
 That rank ends by `_exit`, and so leaves no mark. In the control it calls `leave` first.
 """
 
-# Expected to fail in some runs: bug 4522.
-
 import sys
 import tempfile
 
