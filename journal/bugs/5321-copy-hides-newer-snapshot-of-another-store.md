@@ -1,6 +1,6 @@
 # In a copy of a series, a job resumes from old data, though the original is refused
 
-Rank: 1. Status: fixed. Tests: `cases.series.copy_hides_newer_snapshot_of_another_store`.
+Rank: 1. Status: fixed. Tests: `cases.series.copy_hides_newer_snapshot_of_another_store`, `cases.series.copy_hides_newer_snapshot_of_heir`.
 
 **Found by** a model testing the operator's tools, in release 0.7.0.
 
