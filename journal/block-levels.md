@@ -47,7 +47,24 @@ A put beside two silent or slow keepers is coded twice, and takes at least 0.4 s
 My first form kept the least `queue()` since repair became due. It failed in the simulator: that figure is a peak, which fades to zero between a quiet rank's round trips. The mean base fell from 65 ms to 6 ms within 4 s, and then every round trip looked like a queue.
 The second takes the least of real round trips over 2 to 4 s, from a round's later answers, as those have crossed domains. Twice that is no queue, up to 0.4 s. Ranks then saw next to none. I had expected that to mend the test, but the transfers' windows have the same fault, and the bug stays open for them.
 
+All blocks of that test are within the odds after 58 s (simulated). The old pace was not timed on this load; the bug's file has 503 s for twice as many blocks.
 Copies and optional rewrites still give way to any delay.
+
+**It may weaken the fix of [bug 4220](bugs/4220-unsafe-blocks-take-down-survivors.md).** That case needs quiet cores, and got none. It failed on both builds, in one run each:
+
+| | Cores busy before the cut | Small calls served in the worst 5 s after the return | Fault |
+|---|---|---|---|
+| f119590d | 71% | 99% | Five healthy ranks were suspended |
+| With this change | 99% | 27% | Under a third were served |
+
+Nearly all failed calls came after the return, not while the cut lasted. The runs do not tell the change from the crowded cores, so it must be run again on quiet ones. I kept the change, as blocks that stay unsafe for minutes are worse than ten bad seconds. To undo it, make `Congestion::lasting_delay` zero.
+
+## What was run
+
+`five_percent_take_blocks_of_silent_keepers` read back all its 24 blocks on 100 real nodes, after two kills of each kind. `status` gave odds of 3.2 in 100,000 each time, and the keepers held the fragments that this takes. That count is a total, and includes fragments that have yet to be dropped.
+Ten kills of each kind, and the scoreboard, were not run. On f119590d that case ran once, in an earlier form, and lost nothing before its set-up failed. So only the simulated tests and the other cases show the old faults.
+
+Two of 1,200 fresh seeds failed, for writes that ended `Unknown` in an overload. Both fail alike on f119590d.
 
 ## The seed search
 
