@@ -222,7 +222,7 @@ def test_dask_names_a_job_afresh_and_a_snapshot_alike(rank, tmp_path):
     zarr.create_array(rank.zarr("out"), data=numpy.ones(1))
     for store in rank.zarr("out"), WrapperStore(rank.zarr("out")):
         before = tokenize(store, ensure_deterministic=True)
-        zarr.open_array(store, mode="r")
+        zarr.open_array(store)
         assert tokenize(store, ensure_deterministic=True) != before
     rank.snapshot(tmp_path / "saved").wait()
     saved = holdfast.open_snapshot(tmp_path / "saved").zarr("out")

@@ -16,6 +16,7 @@ from typing import Any
 from zarr.api import asynchronous as api
 from zarr.core import array, group
 from zarr.core.array import AsyncArray
+from zarr.core.attributes import Attributes
 from zarr.core.group import AsyncGroup, Group
 
 from .chunk_pipeline import map_in_turns
@@ -35,6 +36,8 @@ from .metadata_versions import (
 from .wrapping import Method, wrap_function, wrap_method
 
 _turns: dict[int, Future[None]] = {}  # By the id of each node that is changing.
+# Shared by chance, as a node that held a lock could not be pickled.
+_attribute_locks = [threading.RLock() for _ in range(61)]
 _has_turn: ContextVar[object] = ContextVar("node_whose_turn_it_is")
 
 
@@ -48,6 +51,8 @@ def install() -> None:
     wrap_method(AsyncArray, "resize", _resizing)
     wrap_method(AsyncGroup, "delitem", _removing)
     wrap_method(Group, "update_attributes_async", _replacing_attributes)
+    for name in "__setitem__", "__delitem__", "put":
+        wrap_method(Attributes, name, _one_thread_at_a_time)
     wrap_function(api.consolidate_metadata, _consolidating)
     wrap_function(group.create_hierarchy, _making_many)
     if hasattr(array, "save_new_metadata"):  # Older Zarr makes nodes by `_save_metadata`.
@@ -153,6 +158,18 @@ def _in_turns(method: Method) -> Method:
                 _has_turn.reset(token)
 
     return in_turn
+
+
+def _one_thread_at_a_time(method: Method) -> Method:
+    """`attrs` copies or clears all attributes in the caller's thread, before its turn."""
+
+    def change(attributes: Any, *args: Any, **kwargs: Any) -> Any:
+        own = vars(attributes._obj)
+        node = own["_async_array" if "_async_array" in own else "_async_group"]
+        with _attribute_locks[id(node) % len(_attribute_locks)]:
+            return method(attributes, *args, **kwargs)
+
+    return change
 
 
 def _updating(method: Method) -> Method:
