@@ -1,6 +1,6 @@
 # A launcher exits with 0, though a resume has lost the writes of a thin rank that had left
 
-Rank: 1. Status: partly fixed. Tests: `cases.thin.resume_hides_thin_leaver_of_other_directory` (expected to fail), `cases.thin.resume_hides_loss_of_thin_rank_that_just_exits`, `cases.thin.resume_hides_loss_of_thin_leavers_writes`.
+Rank: 1. Status: fixed. Tests: `cases.thin.resume_hides_thin_leaver_of_other_directory`, `cases.thin.resume_hides_loss_of_thin_rank_that_just_exits`, `cases.thin.resume_hides_loss_of_thin_leavers_writes`.
 
 **Found by** a model testing [thin ranks](../thin-ranks.md).
 
@@ -15,4 +15,4 @@ If one is left, `run` and `launch` exit with 1 and say why (`OwnStores::why_any_
 
 **Second fix.** A thin rank that ends by `_exit` left no mark, and `run` exited with 0 without its write. The launcher now marks each thin rank that it sees end without one. It does not know that life, so any later resume fails the job, even from a snapshot that has the writes.
 
-**Still open.** The marks are in the store's directory, so a store that meets elsewhere than its launcher looks is not covered.
+A rank whose node has a directory of its own was [bug 5423](5423-thin-leaver-of-other-directory.md).

@@ -168,7 +168,9 @@ bool may_go_back(const RankOptions& options) { return options.series.every > Dur
       kHowToGoBack));
 }
 
+// A handler of SIGTERM may open a store that saves itself, as its close does so.
 void refuse_if_job_is_ending(const RankOptions& options) {
+  if (options.series.saves_itself()) return;
   if (options.launch_notes.empty() || !has_noted_ending(options.launch_notes)) return;
   throw SnapshotError("the job is being ended, so a store that opened now would not be saved");
 }
