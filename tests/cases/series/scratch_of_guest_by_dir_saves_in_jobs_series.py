@@ -29,7 +29,7 @@ with holdfast.attach(dir=job, retry_for=30) as store:
 def scenario(place):
     faults = []
     for way in ["plain"] if CONTROL else ["named", "forked"]:
-        servers = place.ranks(3, [HOLDFAST, "serve"], **place.saving())
+        servers = place.ranks(3, [HOLDFAST, "serve"], **place.saving(snapshot_every=3600))
         until(lambda: place.tool("put", "k", "v")[0] == 0, "the job")
         guest = place.start(place.python(f"WAY = {way!r}" + GUEST), **place.saving())
         assert guest.wait(30) == 0, guest.output()

@@ -38,7 +38,7 @@ def scenario(place):
         return "the scratch store began with the job's keys"
     if CONTROL:
         return None
-    job = place.run(3, SCRATCH_FIRST, **place.saving())
+    job = place.run(3, SCRATCH_FIRST, **place.saving(snapshot_every=3600))
     assert job.wait(60) == 0, job.output()
     return "give each store its own" not in job.output() and "two stores saved in one series"
 

@@ -27,7 +27,7 @@ def scenario(place):
     for rank in first:
         rank.wait()
     began = time.monotonic()
-    ranks = start("second", "23420-23423" if CONTROL else "23410-23413")
+    ranks = start("second", "23420-23423" if CONTROL else "23410-23413", snapshot_every=3600)
     if any([rank.wait(30) for rank in ranks]):
         return "the next run does not start: " + ranks[0].output().splitlines()[-1]
     took = time.monotonic() - began
