@@ -16,7 +16,7 @@ def scenario(place):
     place.run(1, EARLIER, **place.saving()).wait(60)
     own = f"dir='{place.root}/own'"
     steps = [MODEL.format(own), SUMMARY.format(own), SUMMARY.format("")]
-    job = place.run(1, STEPS.format(steps), **place.saving())
+    job = place.run(1, STEPS.format(steps), **place.saving(snapshot_every=1800))
     code = job.wait(60)
     assert job.output().count("SUMMED UP") == 2, job.output()
     assert place.tool("get", "--snapshot", place.saved, "result")[0] == 2
