@@ -239,6 +239,7 @@ The last column names the entries that supersede a part of one. Read those first
 | [many-machines](many-machines.md) | The stall on 2,048 to 16,000 real ranks | |
 | [full-job](full-job.md) | One command for the whole job, and its runs on real machines | |
 | [where-the-time-goes](where-the-time-goes.md) | Each stage of the main job beside its limit, and its tail | |
+| [weak-ranks](weak-ranks.md) | A design for weak machines and crowded ranks, whose patches have not run | |
 | [weak-machines](weak-machines.md) | Records of who was slow, and three changes that gained nothing | [stolen-time](stolen-time.md) |
 | [two-hours](two-hours.md) | Two hours of faults and snapshots on one machine | |
 | [at-size](at-size.md) | The coded job at full size, and a whole weather machine: simulated and computed | |

@@ -59,6 +59,18 @@ Copies and optional rewrites still give way to any delay.
 
 Nearly all failed calls came after the return, not while the cut lasted. The runs do not tell the change from the crowded cores, so it must be run again on quiet ones. I kept the change, as blocks that stay unsafe for minutes are worse than ten bad seconds. To undo it, make `Congestion::lasting_delay` zero.
 
+On a quiet machine of 32 cores that case then passed, in one run at 61db9387, and so did the two cases of a returning chassis.
+
+## What it costs a calm job
+
+`holdfast bench` on 48 nodes, on one machine of 32 cores, in calls a second. The two builds took three turns, and all ranges overlap.
+
+| Load | f119590d | 2a586577 |
+|---|---|---|
+| Puts of 32 bytes | 508,742, 530,453, 510,770 | 508,704, 547,101, 539,659 |
+| Gets of 32 bytes | 632,816, 654,537, 681,250 | 648,702, 665,048, 672,873 |
+| Puts of 1 MiB | 7,602, 7,939, 7,906 | 7,801, 7,719, 7,907 |
+
 ## What was run
 
 `five_percent_take_blocks_of_silent_keepers` read back all its 24 blocks on 100 real nodes, after two kills of each kind. `status` gave odds of 3.2 in 100,000 each time, and the keepers held the fragments that this takes. That count is a total, and includes fragments that have yet to be dropped.

@@ -40,4 +40,7 @@ A unit of the library takes 170 s alone, and most fixes touch a header that all 
 
 ## The wide tier's first whole run
 
-RESULTS
+It took 41 minutes on 32 cores at 61db9387, beside a search of 20,000 seeds: 7 for the builds, 7 for clang-tidy, 13 for the deterministic tests under ASan, 8 for the wide tests, and 6 for 1,024 tests of real processes under sanitizers.
+That machine has `arp_ignore=1`, and [`chaos` now starts there](bugs/5600-chaos-needs-lax-arp.md).
+
+No sanitizer reported anything, and no wide test failed. It found nine files that clang-tidy refused, and three deterministic tests that failed, all in that day's new code.

@@ -7,7 +7,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Hedges | Seed 7400634 never ends. A hedged request goes back and forth between two ranks for about 40 hops, and the simulator doubles 30% of messages at each. TCP doubles none, but the request should not return to a rank that it has passed |
 | Repair | Seed 7416053: a range below the floor keeps a place for a silent rank instead of copying to one that is up, so it may refuse writes for the whole repair delay. `Repair::wanted_ranks` probably wants `!awaits_members()` where it has `view.serves` |
 | Blocks | Seed 7406660: `NodeLine::is_too_late` turned a get away after 0.3 s, 6 s after a storm. By reading, a rewrite has no deadline, so keepers that only ever say that they wait hold up their range's other rewrites |
-| `settle` | By reading, it can confirm a block whose keepers have failed since and whose rewrite has failed. The manual does not say so |
 | Start | With rank 0 hung and cut off, no heir took over within 75 s in 1 of 235 runs |
 | Checkpoints | By reading, once a client has forgotten a ticket, it stores its repeats of unstored parts twice for good |
 | Calls | Without memory, the one call that is running the rank may be late. Only read in the code. A thread took all memory for 4 s, 62 times, before and amid batches of 500 to 100,000 calls, and the slowest took 1.86 s |
@@ -29,7 +28,6 @@ Each was seen once or twice, or only read in the code, by a model that tested or
 | Snapshots | By reading, a store with no directory drops its claim on the series after its last save, and has none if the seal is then lifted |
 | Upgrade | The new tools say "no rank answers" of a live job of e3f1ec6, and `serve --stop` then spins |
 | `recover` | It once exited with 0 while it printed "serving 0 of 8 ranges". If only ranks survive that were taken for dead and that no range names, it still says that all have ended |
-| Ledger | `finish` takes the bare head of a large array as a result, which `put` refuses |
 | Calls | `close` ended a queue's or a task's waits only when the whole job closed. A read of a void head once took 2.4 s. By reading, `complex<__int128>` may pass for `complex<long double>` |
 | Topology | A header `Chassis #` is refused, and `Chassis No.` is passed over for `Rack` |
 
@@ -75,3 +73,17 @@ Its cut is timed by a sleep of one second, but I do not know whether the test or
 - About one bench seed in 12,000 fails, in [the ways listed](bench-safety.md#seeds). None of those is a loss.
 - In one whole run, a paused rank of `restarted_ranks_resume_apart` got `Unknown`, and its message was not kept. That is probably the one that the manual allows for a put during a new life, which the case now accepts. 48 more runs did not show it.
 - `holdfast sim noise --nodes 50 --nodes-per-domain 5 --copies 0 --block-megabytes 30 --check-one-in 16 --slow-nodes 2 --slowdown 3 --burst-blocks 8 --calls 1 --processor-slowdown 100 --seconds 25` has a call that is 0.25 to 0.39 s overdue, on seeds 1 and 2, with benches and without. It may be a way to study calls that pass 2 s.
+
+## From the fixes of jobs, clients and the odds
+
+| Part | Lead |
+|---|---|
+| Checkpoints | By reading, a reset that takes a checkpoint's record makes a resume return None, with no `Lost`. An interrupted write that has no ticket can still land late |
+| Snapshots | A copy of a chain's series by `cp -r DIR/*` lacks the hidden claim, and went back unasked, in one run |
+| Zarr | By reading, a race to make an array of format 2 may pair one writer's `.zarray` with the other's `.zattrs`. Zarr 3.4.1 stores a repaired document by a plain put |
+| `launch` | After `scancel --signal=TERM`, an ensemble's store finished, and its members were restarted against it for at least 35 s, once here and once at f119590d. Killing a member's `slurmstepd` left `srun` waiting for 90 s |
+| `run` | If two of three ranks are killed during a restore, `--respawn` restarts them without progress. By reading, `holdfast snapshot ""` saves in the series |
+| Repair | A rank that kept crashing left 2 of 8 ranges at three copies for 75 s, in one run |
+| Thin ranks | By reading, `open` needs a new view, so it may wait while the council has no majority. Guests of a large job with a rendezvous may lose it as thin ranks did (bug 5417) |
+| Ledger | By reading, new tasks may wait 60 s in each view while repair is stuck |
+| Blocks | A run with values of up to 32 MB could not store its first values at a load average of 54. Not traced |

@@ -46,6 +46,18 @@ A writer that dies between two variables leaves lengths that differ. Every later
 
 ## What it costs
 
-COSTS
+Milliseconds, with Zarr 3.1.6 on rank 0 of three, on an idle machine of 32 cores. The two builds took three turns.
+
+| Load | f119590d | 2a586577 | Medians |
+|---|---|---|---|
+| Write 200 chunks of 1 MiB in one call | 721, 880, 552 | 569, 601, 773 | 0.83 |
+| 1,000 writes of a whole tiny chunk | 1,914, 1,938, 1,762 | 2,159, 2,168, 1,988 | 1.13 |
+| 1,000 writes of part of a chunk | 1,786, 1,957, 1,631 | 2,994, 2,927, 2,332 | **1.64** |
+| 500 changes of an attribute | 899, 807, 831 | 901, 1,082, 926 | 1.11 |
+| 1,000 reads of a tiny chunk | 1,108, 1,127, 944 | 980, 1,057, 985 | 0.89 |
+| 500 openings | 1,143, 972, 936 | 929, 1,084, 954 | 0.98 |
+
+Only the three rows of small writes differ by more than their spread. By reading, a write of part of one chunk used to begin with its get, and now first hops to a thread for a version and the metadata.
+Not tried: fetch the metadata in one batch with that get.
 
 `seen_metadata.py` and the pickled digests are gone, but the Python code has grown: it has the rule for chunks of a remade array, xarray's appends and the hook of imports besides.

@@ -17,7 +17,6 @@ Numbers are not consecutive. All testers were models.
 | [3765](3765-rolling-loss-takes-coded-blocks.md) | 1 | When five of 16 nodes lose power, one every 3 s, most coded blocks are lost, though whole copies would survive |
 | [3900](3900-two-crashes-beside-needed-leaver.md) | 1 | Two crashes cost a job all its data, though the leaver that writes needed had every key |
 | [4160](4160-absent-rank-0-makes-restarts-start-empty.md) | 1 | A rank 0 that its heir had started the job without made the restarts start empty |
-| [4522](4522-resume-hides-loss-of-thin-leavers-writes.md) | 1 | A launcher exits with 0, though a resume has lost the writes of a thin rank that had left |
 | [4600](4600-woken-rank-0-launches-on-what-it-knew.md) | 1 | A rank 0 that woke in its start launched an empty store on what it knew before |
 | [5116](5116-warning-ends-ranks-unsaved.md) | 1 | Ranks with no handler died of a warning SIGTERM, unsaved |
 | [5121](5121-lifted-seal-passes-for-complete.md) | 1 | A snapshot whose seal had been lifted passed for one with every write |
@@ -1143,6 +1142,7 @@ Numbers are not consecutive. All testers were models.
 | [4502](4502-tensors-change-silently.md) | 1 | A list of two kinds of 8-bit floats was stored as one kind |
 | [4520](4520-suspended-storer-keeps-its-thin-ranks.md) | 2 | Barriers leave out healthy thin ranks while their storer runs but is suspended |
 | [4521](4521-task-fails-though-its-thin-owner-lives.md) | 1 | A task is set aside as crashed though its owner, a thin rank, has only lost its node's storers |
+| [4522](4522-resume-hides-loss-of-thin-leavers-writes.md) | 1 | A launcher exits with 0, though a resume has lost the writes of a thin rank that had left |
 | [4540](4540-busy-processors-keep-blocks-unsafe.md) | 2 | On busy processors, unsafe blocks waited for minutes again |
 | [4541](4541-keys-below-floor-wait-for-budget.md) | 2 | After a restart, keys that refused writes waited for the background budget |
 | [4610](4610-late-put-changes-a-repeats-bytes.md) | 1 | A put whose ticket was forgotten replaced the result that its repeat had stored |
@@ -1185,6 +1185,7 @@ Numbers are not consecutive. All testers were models.
 | [5128](5128-flux-resubmission-ends-with-its-job.md) | 3 | `--resubmit 'flux batch …'` succeeded, and the successor ended with the job |
 | [5129](5129-failed-start-lets-chain-go-back.md) | 1 | A start that failed removed the sign of an unsaved store, and the chain then went back unasked |
 | [5130](5130-store-opened-after-final-save.md) | 1 | A store that opened just after the emergency save was never saved |
+| [5131](5131-second-store-after-requeue-inherits-first.md) | 1 | After a requeue, a program's second store had the first one's data |
 | [5200](5200-signalled-mpiexec-passes-for-done.md) | 1 | Without Slurm, a member whose `mpiexec` was signalled passed for done |
 | [5201](5201-warning-hides-later-crash.md) | 1 | Without Slurm, a member that had handled a warning could crash and pass for done |
 | [5202](5202-one-failed-process-never-restarts-member.md) | 2 | Without Slurm, a member was not restarted while any of its processes ran |

@@ -220,9 +220,10 @@ def test_of_two_appends_of_xarray_one_changes_nothing(
 
 def test_dask_names_a_job_afresh_and_a_snapshot_alike(rank, tmp_path):
     zarr.create_array(rank.zarr("out"), data=numpy.ones(1))
-    for store in rank.zarr("out"), WrapperStore(rank.zarr("out")):
+    # The oldest Zarr cannot open a WrapperStore only to read.
+    for store, mode in (rank.zarr("out"), "r"), (WrapperStore(rank.zarr("out")), None):
         before = tokenize(store, ensure_deterministic=True)
-        zarr.open_array(store)
+        zarr.open_array(store, mode=mode)
         assert tokenize(store, ensure_deterministic=True) != before
     rank.snapshot(tmp_path / "saved").wait()
     saved = holdfast.open_snapshot(tmp_path / "saved").zarr("out")

@@ -103,8 +103,11 @@ def pick_victims(dice, candidates, holder_sets, count):
 
 
 def await_return(observer, ranks):
-    """Slow keepers may be suspended too, and stay so while their links are slow."""
-    until(lambda: not set(ranks) & set(observer("store.down_ranks()")), "the return", 120)
+    """Slow keepers may be suspended too, and stay so while their links are slow.
+
+    The manual keeps a node that drops out again and again away for up to 80 s.
+    """
+    until(lambda: not set(ranks) & set(observer("store.down_ranks()")), "the return", 85)
 
 
 def scenario(job):
