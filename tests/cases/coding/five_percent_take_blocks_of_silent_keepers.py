@@ -102,12 +102,13 @@ def pick_victims(dice, candidates, holder_sets, count):
             return sorted(victims)
 
 
-def await_return(observer, ranks):
+def await_return(observer, ranks, rounds):
     """Slow keepers may be suspended too, and stay so while their links are slow.
 
     The manual keeps a node that drops out again and again away for up to 80 s.
     """
-    until(lambda: not set(ranks) & set(observer("store.down_ranks()")), "the return", 85)
+    seconds = 60 if rounds == 1 else 85
+    until(lambda: not set(ranks) & set(observer("store.down_ranks()")), "the return", seconds)
 
 
 def scenario(job):
@@ -156,7 +157,7 @@ def scenario(job):
 
         if moment == "return":
             wake()
-            await_return(others[0], silent)
+            await_return(others[0], silent, options.rounds)
         for end_it in signal.SIGSTOP, signal.SIGKILL:  # So they die at one instant.
             for rank in victims:
                 ranks[rank].process.send_signal(end_it)
