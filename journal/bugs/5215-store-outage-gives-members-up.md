@@ -9,3 +9,6 @@ Rank: 2. Status: fixed. Tests: `cases.members.store_outage_gives_members_up`, `b
 **Cause.** Members were restarted into a store that did not answer.
 
 **Fix.** [One judge of a node](../one-judge-of-a-node.md). A failed member waits for the store, for up to five minutes between two of its checkpoints.
+
+**Its case was wrong at first.** The member gave `put` an option that does not exist, so it failed at once with or without the outage, and the case passed only if the pause came before the launcher had seen that.
+With a plain put it passed 12 runs of 12, and its control, and showed the fault in 2 of 2 at f119590d.

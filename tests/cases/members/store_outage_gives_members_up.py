@@ -16,7 +16,7 @@ member = os.environ["HOLDFAST_MEMBER"]
 with holdfast.attach(timeout=1) as store:
     print("member", member, "works", flush=True)
     while not os.path.exists("finish"):
-        store.put(member, b"x", timeout=1), time.sleep(0.2)
+        store.put(member, b"x"), time.sleep(0.2)
     print("is through after", os.environ["HOLDFAST_FAILURES"], "failures", flush=True)
 """
 
