@@ -73,8 +73,9 @@ On a quiet machine of 32 cores that case then passed, in one run at 61db9387, an
 
 ## What was run
 
-`five_percent_take_blocks_of_silent_keepers` read back all its 24 blocks on 100 real nodes, after two kills of each kind. `status` gave odds of 3.2 in 100,000 each time, and the keepers held the fragments that this takes. That count is a total, and includes fragments that have yet to be dropped.
-Ten kills of each kind, and the scoreboard, were not run. On f119590d that case ran once, in an earlier form, and lost nothing before its set-up failed. So only the simulated tests and the other cases show the old faults.
+`five_percent_take_blocks_of_silent_keepers` ran on 100 real nodes at e3c4dd40, with two seeds, and ten kills of each kind in all. It read back all its 24 blocks after each kill.
+Whenever `status` said `SAFE`, it gave odds of 3.2 to 3.8 in 100,000, and the keepers held the fragments that this takes. That count is a total, and includes fragments that have yet to be dropped.
+With the first of those seeds, f119590d could not read two blocks after its fifth kill. The scoreboard was not run, so the cost in memory and in repair's bytes is not measured.
 
 Two of 1,200 fresh seeds failed, for writes that ended `Unknown` in an overload. Both fail alike on f119590d.
 

@@ -44,3 +44,12 @@ It took 41 minutes on 32 cores at 61db9387, beside a search of 20,000 seeds: 7 f
 That machine has `arp_ignore=1`, and [`chaos` now starts there](bugs/5600-chaos-needs-lax-arp.md).
 
 No sanitizer reported anything, and no wide test failed. It found nine files that clang-tidy refused, and three deterministic tests that failed, all in that day's new code.
+
+## Tests that failed now and then
+
+| Case | Cause | Since, beside builds and other tests on 32 cores |
+|---|---|---|
+| `thin.job_waits_for_thin_rank_that_never_opens` | Bug 5404 | 50 of 50 passed |
+| `links.cut_between_followers_fails_large_puts` | Not found anew. Its put needs 0.97 s, and a caller that keeps pausing ends its calls at 1 s. That is [the open part of bug 4620](bugs/README.md#open) | 50 of 50 passed |
+
+The 220 new or changed cases that need neither Zarr nor PyTorch, nor over 100 s, then ran three times each, and none failed.
