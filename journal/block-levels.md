@@ -59,7 +59,7 @@ Copies and optional rewrites still give way to any delay.
 
 Nearly all failed calls came after the return, not while the cut lasted. The runs do not tell the change from the crowded cores, so it must be run again on quiet ones. I kept the change, as blocks that stay unsafe for minutes are worse than ten bad seconds. To undo it, make `Congestion::lasting_delay` zero.
 
-On a quiet machine of 32 cores that case then passed, in one run at 61db9387, and so did the two cases of a returning chassis.
+On a machine of 32 cores that case then passed once, which misled us. It failed the next five runs, while f119590d passed four: [bug 5009](bugs/5009-returning-chassis-starves-survivors-again.md).
 
 ## What it costs a calm job
 
@@ -82,3 +82,5 @@ Two of 1,200 fresh seeds failed, for writes that ended `Unknown` in an overload.
 ## The seed search
 
 Its jobs have at most 32 nodes, so it could never have met bug 4800. It now checks every ordered head all the same, as do all scripted simulations, of up to 2,000 nodes.
+
+At 61db9387, the 20,000 seeds from 8100001 showed no loss or wrong answer. One failed, 8104982, as 4 of 224 writes ended `Unknown` in an overload (bug 116).

@@ -45,6 +45,12 @@ That machine has `arp_ignore=1`, and [`chaos` now starts there](bugs/5600-chaos-
 
 No sanitizer reported anything, and no wide test failed. It found nine files that clang-tidy refused, and three deterministic tests that failed, all in that day's new code.
 
+Its second run, at 65c67ed8, failed one test, for [a regression](bugs/5009-returning-chassis-starves-survivors-again.md) that the first had missed by chance.
+
+`.ci/run` took 46 minutes at that commit, with the release build done before: 4.5 for the deterministic tests beside conda's build, 4 for the linters, and 37 for 1,920 tests of real processes. A cold build adds about 7.
+One new case failed, [whose program was wrong](bugs/5215-store-outage-gives-members-up.md).
+The last ten minutes go to about 870 tests of a second or less. Those under a second have no row in `usage.txt`, and so reserve four cores each. Giving them rows is the next saving.
+
 ## Tests that failed now and then
 
 | Case | Cause | Since, beside builds and other tests on 32 cores |

@@ -60,6 +60,7 @@ Numbers are not consecutive. All testers were models.
 | [4542](4542-delay-keeps-blocks-unsafe.md) | 2 | A delay that repair has not caused keeps blocks unsafe for many minutes |
 | [4620](4620-chain-keeps-to-its-detour.md) | 2 | Large puts failed for good if a cut between two followers had a detour already |
 | [5007](5007-critical-repair-keeps-to-no-budget.md) | 2 | Critical rewrites and urgent copies keep to no budget, so their storm could fill the uplinks |
+| [5009](5009-returning-chassis-starves-survivors-again.md) | 2 | When a chassis returns to a job with unsafe blocks, the others again lose most of their calls |
 | [5220](5220-flux-queue-holds-up-restarts.md) | 2 | Under Flux, a start that waited in the queue held up all later ones for good |
 | [5225](5225-script-without-file-system-never-ends.md) | 2 | A script whose host has lost the file system never ends |
 | [5700](5700-blocks-queue-at-weak-machine.md) | 2 | Puts of blocks wait for over 30 s at a weak machine that is not suspended |

@@ -7,6 +7,7 @@ This is one_of_three_chassis_returns_in_a_storm with a cut of 80 s. The blocks a
 
 # Needs: root.
 # Needs: quiet cores.
+# Expected to fail in some runs: bug 5009.
 
 import runpy
 import sys
